@@ -1,7 +1,12 @@
 # The upload of a long-paused writer outlasted the erasure deadline
 
-Still open for an upload after day 27, and no fix is possible. The writer can be paused after its last check and before its PUT. The store accepts that PUT at any later time, because
-no object can fence an unconditional write, and only its writer knows the key. `ErasureTest.storesNoDeletedValueThatAWriterUploadsAfterTheDeadline`, an expected failure, delivers such a request after the
+Still open for an upload after day 27. The writer can be paused after its last check and before its PUT. The store accepts that PUT at any later time, because
+no object can fence an unconditional write, and only its writer knows the key. So no fix is possible for the writers of both releases, or for a program that writes its own file to an allocated path.
+
+That proof does not cover Tablelog's current writers. They could create an empty object, confirm their lease, and then write with `If-Match`, which fails once cleanup has deleted the empty object. That was not built.
+It would add a PUT and a lease check to every data file, staged list and checkpoint part, and would leave the other writers as they are.
+
+`ErasureTest.storesNoDeletedValueThatAWriterUploadsAfterTheDeadline`, an expected failure, delivers such a request after the
 deadline and after its writer has died.
 
 Found by a model-made review of erasure.

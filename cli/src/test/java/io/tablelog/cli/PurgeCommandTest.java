@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.tablelog.testing.KnownBugs;
 import io.tablelog.testing.ObjectText;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,17 +43,18 @@ class PurgeCommandTest {
   }
 
   @Test
-  void namesAStandaloneExportAndKeepsIt() throws IOException {
+  void namesAStandaloneExportAndKeepsIt() throws Exception {
     Path manifest =
         Files.createDirectories(warehouse.resolve("t/iceberg/metadata")).resolve("0.avro");
     Files.writeString(manifest, "FIRST");
 
     for (String retention : new String[] {"--retention=7d", "--retention=0s"}) {
-      JsonNode delays = runner.runJson("purge", "t", retention).get("delays");
-      assertThat(delays.findValuesAsText("cause")).containsExactly("STANDALONE_EXPORT");
-      assertThat(delays.findValue("message").asText()).contains("t/iceberg");
+      assertThat(runner.runFailure(1, "purge", "t", retention)).contains("t/iceberg", "incomplete");
     }
 
+    KnownBugs.expectFailure(
+        "iceberg-standalone-export-survives-purge",
+        () -> assertThat(ObjectText.findFiles(warehouse, "FIRST")).isEmpty());
     assertThat(manifest).exists();
     Files.delete(manifest);
     assertThat(runner.runJson("purge", "t", "--retention=0s").get("delays")).isEmpty();

@@ -4,6 +4,7 @@ import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.cleanup.DeletedValues;
 import io.tablelog.core.cleanup.ErasureBacklog;
+import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.cleanup.StoredRetention;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.engine.Verification;
@@ -167,6 +168,15 @@ public final class Catalog implements AutoCloseable {
     return Blocking.awaitResult(
         catalog.retryDuringOutage(
             () -> DeletedValues.findValues(getEngine(name), options, filter)));
+  }
+
+  /**
+   * Names the imported files of {@code values} that no version lists once they are erased. A later
+   * restore can add a file again, so call this after the erasure.
+   */
+  public Optional<ErasureDelay> describeImportedFiles(String name, DeletedValues values) {
+    return Blocking.awaitResult(
+        catalog.retryDuringOutage(() -> values.describeImportedFiles(getEngine(name))));
   }
 
   /**

@@ -57,7 +57,6 @@ final class PurgeJob {
   private long rewrittenFileCount;
   private long deletedObjectCount;
   private long busyPartitionCount;
-  private Optional<ErasureDelay> importedFiles = Optional.empty();
 
   PurgeJob(
       Catalog catalog,
@@ -79,9 +78,8 @@ final class PurgeJob {
     Duration retention = readBacklog().retention();
     rewriteFiles(filter);
     DeletedValues values = catalog.findDeletedValues(name, options, filter);
-    importedFiles = values.importedFiles();
     Predicate selection = filter;
-    if (importedFiles.isPresent() && !filter.equals(Predicates.alwaysTrue())) {
+    if (!values.imports().locations().isEmpty() && !filter.equals(Predicates.alwaysTrue())) {
       Predicate affected = matchAffectedPartitions();
       if (!affected.equals(Predicates.alwaysFalse())) {
         selection = Predicates.or(filter, affected);
@@ -97,7 +95,9 @@ final class PurgeJob {
               ? values.expiryTime()
               : catalog.getClock().instant().plus(retention);
       return createResult(
-          isErased, isErased || hasDelay(ErasureDelay.Cause.DROPPED_TABLE) ? null : expiryTime);
+          values,
+          isErased,
+          isErased || hasDelay(ErasureDelay.Cause.DROPPED_TABLE) ? null : expiryTime);
     }
     boolean isErased = true;
     for (int round = 0; round < ROUND_COUNT && isErased; round++) {
@@ -108,7 +108,7 @@ final class PurgeJob {
       Thread.sleep(retention.toMillis());
       isErased = awaitErasure(sequence);
     }
-    return createResult(isErased, /* retainedUntil= */ null);
+    return createResult(values, isErased, /* retainedUntil= */ null);
   }
 
   private Predicate matchAffectedPartitions() {
@@ -177,17 +177,19 @@ final class PurgeJob {
     return catalog.getErasureBacklog(name, options, startTime);
   }
 
-  private PurgeResult createResult(boolean isErased, @Nullable Instant retainedUntil) {
+  private PurgeResult createResult(
+      DeletedValues values, boolean isErased, @Nullable Instant retainedUntil) {
+    Optional<ErasureDelay> standaloneExport = findStandaloneExport();
     return new PurgeResult(
-        isErased && busyPartitionCount == 0,
+        isErased && busyPartitionCount == 0 && standaloneExport.isEmpty(),
         rewrittenFileCount,
         deletedObjectCount,
         busyPartitionCount,
         retainedUntil,
         Streams.concat(
                 readBacklog().delays().stream(),
-                importedFiles.stream(),
-                findStandaloneExport().stream())
+                catalog.describeImportedFiles(name, values).stream(),
+                standaloneExport.stream())
             .toList());
   }
 

@@ -1,11 +1,14 @@
 package io.tablelog.maintenance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.common.reflect.Reflection;
 import io.tablelog.client.Append;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
+import io.tablelog.client.Transaction;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.expression.Predicate;
@@ -32,11 +35,13 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * When a purge is complete, or the deadline has passed, no decoded object holds a planted value.
@@ -144,6 +149,20 @@ class PurgeTest extends WarehouseTest {
   }
 
   @Test
+  void isIncompleteWhileAStandaloneExportExists() throws InterruptedException {
+    plantAndRemoveValue(Removal.DELETE);
+    store.putObject("users/iceberg/metadata/0.avro", SECRET.getBytes(UTF_8)).join();
+
+    PurgeResult result = purgeUsers(HAS_SECRET, NO_RETENTION);
+
+    assertThat(result.complete()).isFalse();
+    assertThat(result.delays())
+        .extracting(ErasureDelay::cause)
+        .containsExactly(ErasureDelay.Cause.STANDALONE_EXPORT);
+    assertThat(listKeysWithSecret()).containsExactly("users/iceberg/metadata/0.avro");
+  }
+
+  @Test
   void namesTheImportedFileThatHoldsTheRow() throws Exception {
     importUsers();
     engine.deleteRows(users, "email = 'SECRET' AND id = 1").commitWithoutBatchId();
@@ -164,6 +183,33 @@ class PurgeTest extends WarehouseTest {
     users.restoreVersion(importVersion);
 
     assertCompleteWithoutNamedFile(NO_RETENTION);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesNoImportedFileThatIsRestoredDuringThePurge(boolean isRemovedAgain) throws Exception {
+    importUsers();
+    long importVersion = users.getSnapshot().getVersion();
+    engine.deleteRows(users, "email = 'SECRET'").commitWithoutBatchId();
+    runBeforeFirstCleanup(
+        () -> {
+          users.restoreVersion(importVersion);
+          if (isRemovedAgain) {
+            compactAllFiles();
+          }
+        });
+
+    PurgeResult result =
+        purgeUsers(
+            Predicates.alwaysTrue(), CleanupOptions.DEFAULT.withRetention(Duration.ofDays(8)));
+
+    assertThat(users.getSnapshot().getRowCount()).isEqualTo(40);
+    assertThat(result.delays())
+        .filteredOn(delay -> delay.cause() == ErasureDelay.Cause.IMPORTED_FILES)
+        .singleElement()
+        .extracting(ErasureDelay::message)
+        .asString()
+        .doesNotContain("rows.parquet");
   }
 
   @Test
@@ -216,6 +262,39 @@ class PurgeTest extends WarehouseTest {
   }
 
   @Test
+  void isIncompleteAfterACompactionThatDidNotLookForDroppedColumns() throws InterruptedException {
+    commitFileAfterItsColumnIsDropped();
+    Table copies = catalog.createTable("copies", TableDefinition.parseText("id int"));
+    engine.appendRows(copies, RowSource.ofRows(List.of(List.of(0)))).commitWithoutBatchId();
+    byte[] copy = readSingleFile(copies);
+    try (Transaction transaction = users.beginTransaction()) {
+      // The second release commits this, whatever the inputs store.
+      transaction.setOperation("compact");
+      transaction.removeFiles(transaction.scanFilesForCompaction(Predicates.alwaysTrue()));
+      String path = transaction.getFileAllocator().allocatePath();
+      users.getObjectStore().putObject(path, copy).join();
+      transaction.addFile(
+          DataFile.builder().setPath(path).setByteCount(copy.length).setRowCount(1).build());
+      transaction.commitWithoutBatchId();
+    }
+
+    PurgeResult result = purgeUsers(Predicates.alwaysTrue(), CleanupOptions.DEFAULT);
+
+    assertThat(listKeysWithSecret()).isNotEmpty();
+    assertThat(result.complete()).isFalse();
+  }
+
+  @Test
+  void isCompleteAfterACompactionOfFilesWithoutTheDroppedColumn() throws InterruptedException {
+    users = catalog.createTable("users", TableDefinition.parseText("id int, email string"));
+    users.alterTable(SchemaChange.dropColumn("email"));
+    engine.appendRows(users, RowSource.ofRows(List.of(List.of(0)))).commitWithoutBatchId();
+    compactAllFiles();
+
+    assertThat(purgeUsers(Predicates.alwaysTrue(), CleanupOptions.DEFAULT).complete()).isTrue();
+  }
+
+  @Test
   void rewritesAnImportedFileWithADroppedMember() throws Exception {
     Path file = lake.resolve("rows.parquet");
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
@@ -246,10 +325,7 @@ class PurgeTest extends WarehouseTest {
     engine
         .appendRows(source, RowSource.ofRows(List.of(List.of(0, List.of(SECRET)))))
         .commitWithoutBatchId();
-    DataFile file =
-        Iterables.getOnlyElement(source.getSnapshot().iterateFiles(Predicates.alwaysTrue()));
-    byte[] bytes =
-        source.getObjectStore().getObject(file.getPhysicalPath()).join().orElseThrow().bytes();
+    byte[] bytes = readSingleFile(source);
     users = catalog.createTable("users", definition);
     try (Append append = users.beginAppend()) {
       String path = append.getFileAllocator().allocatePath();
@@ -260,6 +336,30 @@ class PurgeTest extends WarehouseTest {
       append.commitWithoutBatchId();
     }
     assertThat(listKeysWithSecret()).isNotEmpty();
+  }
+
+  /** The first cleanup pass of a purge stores its retention, after the search for values. */
+  private void runBeforeFirstCleanup(Runnable action) {
+    ObjectStore warehouse = catalog.getObjectStore();
+    ObjectStore intercepted =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                method.getName().equals("createIfAbsent")
+                        && arguments[0].equals("users/retention_1")
+                    ? CompletableFuture.runAsync(action, task -> new Thread(task).start())
+                        .thenCompose(
+                            unused ->
+                                warehouse.createIfAbsent(
+                                    (String) arguments[0], (byte[]) arguments[1]))
+                    : method.invoke(warehouse, arguments));
+    catalog = openCatalog(Catalog.builder().setObjectStore(intercepted), clock);
+  }
+
+  private static byte[] readSingleFile(Table source) {
+    DataFile file =
+        Iterables.getOnlyElement(source.getSnapshot().iterateFiles(Predicates.alwaysTrue()));
+    return source.getObjectStore().getObject(file.getPhysicalPath()).join().orElseThrow().bytes();
   }
 
   private void compactAllFiles() {

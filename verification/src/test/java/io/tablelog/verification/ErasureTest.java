@@ -580,7 +580,8 @@ class ErasureTest extends ScenarioTest {
     for (int attempt = 0; attempt < 3; attempt++) {
       backup.forEach(
           (key, bytes) -> storage.objects.putObject(StoredTable.PREFIX + key, bytes).join());
-      runCleanup(ERASURE.withFullSweep(true));
+      // These limits allow a sample of 250 objects.
+      loop.awaitResult(startClient().runCleanup(ERASURE.withFullSweep(true), createLimits(1)));
       assertThat(listKeysWithSecret()).isEmpty();
     }
   }

@@ -74,8 +74,7 @@ public final class PurgeCommand extends EngineCommand {
                 .anyMatch(
                     delay ->
                         delay.cause() != ErasureDelay.Cause.UNCOMMITTED_FILES
-                            && delay.cause() != ErasureDelay.Cause.IMPORTED_FILES
-                            && delay.cause() != ErasureDelay.Cause.STANDALONE_EXPORT));
+                            && delay.cause() != ErasureDelay.Cause.IMPORTED_FILES));
   }
 
   private static String describeResult(PurgeResult result) {

@@ -2,7 +2,6 @@ package io.tablelog.core.cleanup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.expression.BoundPredicate;
@@ -29,10 +28,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -46,8 +42,6 @@ import java.util.stream.Stream;
  * dropped column.
  */
 final class DeletedValueSearch {
-  private static final int MAX_NAMED_FILE_COUNT = 100;
-
   /** S3 truncates modification times to seconds, so cleanup rounds them up. */
   private static final Duration EXPIRY_MARGIN = Duration.ofSeconds(1);
 
@@ -61,9 +55,7 @@ final class DeletedValueSearch {
   private final Set<ByteString> filterValues;
   private final Deque<Candidate> candidates = new ArrayDeque<>();
 
-  /** The log object that last removed each imported file. */
-  private final Map<String, Long> removalSequences = new TreeMap<>();
-
+  private final Set<String> removedImportPaths = new TreeSet<>();
   private final Set<String> importLocations = new TreeSet<>();
   private DroppedColumns droppedColumns = DroppedColumns.NONE;
   private long sequence;
@@ -101,7 +93,6 @@ final class DeletedValueSearch {
                     .values()
                     .forEach(lease -> addLease(header.getErasure().getErasableSequence(), lease)))
         .thenCompose(unused -> Futures.repeatStep(this::checkLastCandidate))
-        .thenCompose(unused -> excludeRetainedImports())
         .thenCompose(unused -> addImportLocations(header))
         .thenCompose(unused -> describeValues());
   }
@@ -119,7 +110,8 @@ final class DeletedValueSearch {
                 new DeletedValues(
                     sequence,
                     time.plus(reader.schedule().retention()).plus(EXPIRY_MARGIN),
-                    describeImportedFiles()));
+                    new RemovedImports(
+                        List.copyOf(importLocations), List.copyOf(removedImportPaths))));
   }
 
   private CompletableFuture<DroppedColumns> findDroppedColumns() {
@@ -169,8 +161,7 @@ final class DeletedValueSearch {
       long candidateSequence = file.getSequence();
       candidates.add(new Candidate(candidateSequence, () -> mayDropMatches(candidateSequence)));
     }
-    return CleanupContext.runInOrder(
-        entries, entry -> trackImportedFiles(entry, file.getSequence()));
+    return CleanupContext.runInOrder(entries, this::trackImportedFiles);
   }
 
   private CompletableFuture<Boolean> checkLastCandidate() {
@@ -201,7 +192,9 @@ final class DeletedValueSearch {
     return !isCompaction(entry.getData())
         || removed.getDeletedRowCount() > 0
         || droppedColumns.mayBeStoredIn(removed)
-        || entry.getOperation().equals(DeletedValues.PURGE_OPERATION);
+        || entry.getOperation().equals(DeletedValues.PURGE_OPERATION)
+        || (!droppedColumns.fieldIds().isEmpty()
+            && !entry.getOperation().equals(DeletedValues.CHECKED_COMPACTION_OPERATION));
   }
 
   private CompletableFuture<Boolean> mayDropMatches(long objectSequence) {
@@ -308,7 +301,7 @@ final class DeletedValueSearch {
         : predicate.getChildrenList().stream().flatMap(DeletedValueSearch::streamTerms);
   }
 
-  private CompletableFuture<Void> trackImportedFiles(Entry entry, long objectSequence) {
+  private CompletableFuture<Void> trackImportedFiles(Entry entry) {
     if (header.getImportLocationsCount() == 0) {
       return completedFuture(null);
     }
@@ -319,21 +312,7 @@ final class DeletedValueSearch {
                     .map(DataFile::getPhysicalPath)
                     .filter(
                         path -> header.getImportLocationsList().stream().anyMatch(path::startsWith))
-                    .forEach(path -> removalSequences.put(path, objectSequence)));
-  }
-
-  /** Keeps the files that no version lists once erasure has passed {@link #sequence}. */
-  private CompletableFuture<Void> excludeRetainedImports() {
-    removalSequences.values().removeIf(removalSequence -> removalSequence > sequence);
-    return removalSequences.isEmpty()
-        ? completedFuture(null)
-        : engine.runAtVersion(
-            header.getVersion(),
-            head ->
-                head.files()
-                    .visitFiles(
-                        StatisticsSelection.of(Set.of()),
-                        file -> removalSequences.remove(file.getPhysicalPath())));
+                    .forEach(removedImportPaths::add));
   }
 
   /** Adds those of {@code last}, and of the retained incarnations before it. */
@@ -344,23 +323,5 @@ final class DeletedValueSearch {
         .thenComposeAsync(
             dropped -> dropped.map(this::addImportLocations).orElse(completedFuture(null)),
             engine.getParts().getScheduler());
-  }
-
-  private Optional<ErasureDelay> describeImportedFiles() {
-    if (importLocations.isEmpty()) {
-      return Optional.empty();
-    }
-    String examples =
-        removalSequences.isEmpty()
-            ? ""
-            : ", such as "
-                + String.join(
-                    ", ", Iterables.limit(removalSequences.keySet(), MAX_NAMED_FILE_COUNT));
-    return Optional.of(
-        new ErasureDelay(
-            ErasureDelay.Cause.IMPORTED_FILES,
-            0,
-            "The files imported from %s may hold deleted rows, and are never changed. Once the purge is complete, and unless another table uses them, delete those that no retained version lists%s"
-                .formatted(String.join(", ", importLocations), examples)));
   }
 }

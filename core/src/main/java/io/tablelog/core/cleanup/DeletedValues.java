@@ -13,12 +13,24 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param sequence no object of the table holds them once erasure has passed this log object
  * @param expiryTime when the retention stops protecting the versions before that object
- * @param importedFiles names the imported files that may hold them
+ * @param imports the imported files that may hold them
  */
-public record DeletedValues(
-    long sequence, Instant expiryTime, Optional<ErasureDelay> importedFiles) {
+public record DeletedValues(long sequence, Instant expiryTime, RemovedImports imports) {
   /** The operation of the compactions that a purge commits. */
   public static final String PURGE_OPERATION = "compact: purge";
+
+  /**
+   * The operation of a compaction that has found no dropped column in the footers of its inputs.
+   * Any other compaction of a table with dropped columns may have removed their values.
+   */
+  public static final String CHECKED_COMPACTION_OPERATION = "compact: no dropped column";
+
+  /**
+   * Names the imported files that the head's versions no longer list once the values are erased.
+   */
+  public CompletableFuture<Optional<ErasureDelay>> describeImportedFiles(TableEngine engine) {
+    return imports.describeDelay(engine, sequence);
+  }
 
   /**
    * Searches the log that erasure has yet to pass, under the retention that {@code options} select.

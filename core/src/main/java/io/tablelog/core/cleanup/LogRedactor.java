@@ -27,17 +27,21 @@ import java.util.stream.LongStream;
  */
 final class LogRedactor {
 
-  /** Reading this many log objects takes a few minutes. */
-  private static final int MAX_SAMPLE_COUNT = 250_000;
+  /** With the default {@link StepLimits}, reading such a sample takes a few minutes. */
+  private static final int STEPS_PER_SAMPLE = 250;
 
   private static final int OBJECTS_PER_STEP = 2048;
 
   private final ObjectStore store;
   private final PartStore parts;
+  private final long maxSampleCount;
+  private final boolean readsAllObjects;
 
   LogRedactor(CleanupContext context) {
     this.store = context.engine().getStore();
     this.parts = context.createPrivateParts();
+    this.maxSampleCount = (long) STEPS_PER_SAMPLE * context.stepLimits().objectCount();
+    this.readsAllObjects = context.options().erasesNow();
   }
 
   /** Redacts the objects in (afterSequence, throughSequence]. */
@@ -51,10 +55,14 @@ final class LogRedactor {
 
   /**
    * Redacts the objects up to {@code redactedSequence} again if a restored backup has brought back
-   * an original. It does so for a whole range of objects, so a sample of a long log finds it.
+   * an original. A purge reads every object. A periodic sweep reads a sample of a long log, which
+   * finds a restored range.
    */
   CompletableFuture<Void> redactRestoredObjects(long redactedSequence) {
-    long step = redactedSequence / MAX_SAMPLE_COUNT + 1;
+    if (readsAllObjects) {
+      return redactLog(redactedSequence);
+    }
+    long step = redactedSequence / maxSampleCount + 1;
     long offset = step == 1 ? 0 : Math.floorMod(parts.getScheduler().nextRandomLong(), step);
     LogReader uncached = new LogReader("", store, new LogCache(0));
     return Futures.mapConcurrently(

@@ -254,7 +254,7 @@ final class TableVerifier {
   private CompletableFuture<Void> checkRedactableObject(LogFile file) {
     if (file.getSequence() <= redactedSequence && LogRedaction.hasValues(file.body())) {
       reportProblem(
-          "Log object %s still has erased values, as after a restore from a backup; `tablelog cleanup --full-sweep` redacts it and any others"
+          "Log object %s still has erased values, as after a restore from a backup; `tablelog purge` redacts it and any others"
               .formatted(LogFile.getKey(file.getSequence())));
       redactedSequence = 0;
     }

@@ -63,9 +63,12 @@ final class CompactionPass {
       List<FileCopy> copies =
           groups.isEmpty() ? List.of() : copier.copyReadableFiles(transaction, groups);
       if (!operation.equals(DeletedValues.PURGE_OPERATION)
-          && removesDroppedColumn(transaction, copies)) {
-        // A purge cannot tell that from the log, and must wait until the inputs expire.
-        transaction.setOperation(DeletedValues.PURGE_OPERATION);
+          && DroppedColumns.mayExistIn(transaction.getDefinition())) {
+        // A purge cannot tell this from the log, and otherwise waits until the inputs expire.
+        transaction.setOperation(
+            removesDroppedColumn(transaction, copies)
+                ? DeletedValues.PURGE_OPERATION
+                : DeletedValues.CHECKED_COMPACTION_OPERATION);
       }
       // An overwrite that was declared during the copy would fail if its files were compacted.
       LeaseClaims claims =
