@@ -8,6 +8,7 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.testing.KnownBugs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.SparkSession;
@@ -541,7 +542,7 @@ class RowChangeTest extends SparkFixture {
   void appliesTheSeedOfADataFrameFunction() throws Exception {
     List<String> tokens = new ArrayList<>();
     for (int run = 0; run < 2; run++) {
-      assignValue(functions.uuid(functions.lit(7L << 40)));
+      assignValue(functions.uuid(functions.lit(new Random(7).nextLong())));
       tokens.addAll(queryRows("SELECT v FROM t WHERE id = 1"));
     }
     KnownBugs.expectFailure(
@@ -555,6 +556,8 @@ class RowChangeTest extends SparkFixture {
         List.of(
             functions.uuid(functions.lit(7L)),
             functions.uuid(functions.lit(-7)),
+            functions.uuid(functions.lit(7L << 40)),
+            functions.shuffle(letters, functions.lit(1_800_000_000_000L)).cast("string"),
             functions.shuffle(letters, functions.lit(42)).cast("string"))) {
       assertThatThrownBy(() -> assignValue(seeded)).hasMessageContaining("cannot honour the seed");
     }

@@ -157,17 +157,7 @@ public final class Commands {
         && ((call.nameParts().last().equalsIgnoreCase("uuid") && call.arguments().size() == 1)
             || (call.nameParts().last().equalsIgnoreCase("shuffle")
                 && call.arguments().size() == 2))
-        && (call.origin().line().isDefined() || !mayBeGeneratedSeed(call.arguments().last()));
-  }
-
-  /**
-   * The DataFrame API passes a random long if its caller gives no seed. One in 2^32 of those fits
-   * an int.
-   */
-  private static boolean mayBeGeneratedSeed(Expression seed) {
-    return seed instanceof Literal literal
-        && literal.value() instanceof Long value
-        && value != value.intValue();
+        && (call.origin().line().isDefined() || !GeneratedSeeds.mayBeGenerated(call));
   }
 
   public static IllegalArgumentException createSeedError(Expression call) {
