@@ -10,4 +10,4 @@
 
 **Cost.** One HEAD for each executor and table in appends and overwrites, and one for each task in row changes and compactions.
 
-**Test.** `CommitMessagesTest` and `RowChangeJobTest.commitsNothingIfTasksUploadToAnotherStore`.
+**Test.** `CommitMessagesTest` and `RowChangeJobTest.commitsNothingIfTasksUploadToAnotherStore`. Both fail with the lookup removed.

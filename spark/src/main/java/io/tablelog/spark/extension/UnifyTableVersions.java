@@ -21,18 +21,18 @@ import scala.runtime.BoxedUnit;
 final class UnifyTableVersions extends Rule<LogicalPlan> {
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
-    Map<String, DataSourceV2Relation> newestByTableId = new HashMap<>();
+    Map<String, DataSourceV2Relation> newestByTableKey = new HashMap<>();
     Comparator<DataSourceV2Relation> byVersion =
         Comparator.comparingLong(relation -> getVersion(relation).snapshot().getVersion());
     plan.foreachWithSubqueries(
         node -> {
           if (node instanceof DataSourceV2Relation relation && readsHead(relation)) {
-            newestByTableId.merge(
-                getVersion(relation).getTableId(), relation, BinaryOperator.maxBy(byVersion));
+            newestByTableKey.merge(
+                getVersion(relation).resolveTableKey(), relation, BinaryOperator.maxBy(byVersion));
           }
           return BoxedUnit.UNIT;
         });
-    return newestByTableId.isEmpty()
+    return newestByTableKey.isEmpty()
         ? plan
         : plan.transformUpWithSubqueries(
             PartialFunction.fromFunction(
@@ -40,8 +40,8 @@ final class UnifyTableVersions extends Rule<LogicalPlan> {
                     node instanceof DataSourceV2Relation relation && readsHead(relation)
                         ? copyVersion(
                             relation,
-                            newestByTableId.getOrDefault(
-                                getVersion(relation).getTableId(), relation))
+                            newestByTableKey.getOrDefault(
+                                getVersion(relation).resolveTableKey(), relation))
                         : node));
   }
 

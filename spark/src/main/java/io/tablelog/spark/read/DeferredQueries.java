@@ -29,7 +29,7 @@ import scala.runtime.BoxedUnit;
  * query is an argument of its command, but not a child.
  */
 public final class DeferredQueries {
-  private static final TreeNodeTag<Map<String, TableVersion>> VERSIONS_BY_TABLE_ID =
+  private static final TreeNodeTag<Map<String, TableVersion>> VERSIONS_BY_TABLE_KEY =
       new TreeNodeTag<>("tablelog.deferredVersions");
 
   private DeferredQueries() {}
@@ -68,7 +68,7 @@ public final class DeferredQueries {
         PartialFunction.fromFunction(
             node ->
                 VersionedTable.findHeadVersion(node)
-                    .map(version -> versions.getOrDefault(version.getTableId(), version))
+                    .map(version -> versions.getOrDefault(version.resolveTableKey(), version))
                     .map(
                         version -> VersionedTable.pinRelation((DataSourceV2Relation) node, version))
                     .orElse(node)));
@@ -77,15 +77,15 @@ public final class DeferredQueries {
   /** A table that only deferred queries read is refreshed once, as Spark refreshes the others. */
   private static Map<String, TableVersion> getVersions(QueryExecution statement) {
     LogicalPlan plan = statement.normalized();
-    if (plan.getTagValue(VERSIONS_BY_TABLE_ID).isEmpty()) {
+    if (plan.getTagValue(VERSIONS_BY_TABLE_KEY).isEmpty()) {
       Map<String, TableVersion> versions = new HashMap<>(collectVersions(plan));
       listAllBranches(plan)
           .flatMap(DeferredQueries::listQueries)
           .map(query -> V2TableRefreshUtil.refresh(statement.sparkSession(), query, true))
           .forEach(query -> collectVersions(query).forEach(versions::putIfAbsent));
-      plan.setTagValue(VERSIONS_BY_TABLE_ID, versions);
+      plan.setTagValue(VERSIONS_BY_TABLE_KEY, versions);
     }
-    return plan.getTagValue(VERSIONS_BY_TABLE_ID).get();
+    return plan.getTagValue(VERSIONS_BY_TABLE_KEY).get();
   }
 
   /** Returns the branches of a statement, which may have a WITH clause above them. */
@@ -100,7 +100,7 @@ public final class DeferredQueries {
     plan.foreachWithSubqueries(
         node -> {
           VersionedTable.findHeadVersion(node)
-              .ifPresent(version -> versions.putIfAbsent(version.getTableId(), version));
+              .ifPresent(version -> versions.putIfAbsent(version.resolveTableKey(), version));
           return BoxedUnit.UNIT;
         });
     return versions;

@@ -110,7 +110,7 @@ public final class ReadSet {
   }
 
   private TreeNodeTag<Boolean> getCommitTag() {
-    return new TreeNodeTag<>("tablelog.committed." + target.table().getLocation());
+    return new TreeNodeTag<>("tablelog.committed." + target.resolveAddress());
   }
 
   public static ReadSet createEmpty(TableVersion target) {
@@ -223,6 +223,7 @@ public final class ReadSet {
       if (oldestSnapshot == null || version.snapshot().getVersion() < oldestSnapshot.getVersion()) {
         oldestSnapshot =
             version.table().getLocation().equals(target.table().getLocation())
+                    && version.storage().equals(target.storage())
                 ? version.snapshot()
                 : target.table().getSnapshotAt(version.snapshot().getVersion());
       }

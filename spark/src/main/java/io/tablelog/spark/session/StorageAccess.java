@@ -1,5 +1,7 @@
 package io.tablelog.spark.session;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.storage.s3.S3aSettings;
 import java.io.IOException;
@@ -8,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.security.alias.CredentialProvider;
@@ -51,6 +54,12 @@ public record StorageAccess(Map<String, String> overrides) implements Serializab
     Map<String, String> environment = new HashMap<>(System.getenv());
     environment.putAll(overrides);
     return environment;
+  }
+
+  /** Returns the overrides that name an endpoint, in the order of their keys. */
+  Map<String, String> selectEndpoints() {
+    return new TreeMap<>(
+        Maps.filterKeys(overrides, key -> Ascii.toLowerCase(key).contains("endpoint")));
   }
 
   public FileStores getStores() {

@@ -13,9 +13,10 @@ import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -89,19 +90,55 @@ public record TableVersion(
         && hasLocationOf(target);
   }
 
-  /** Two catalogs can reach one directory through different symbolic links. */
+  /** Two catalogs can reach one store through different endpoints, or two stores with one URI. */
   private boolean hasLocationOf(TableVersion other) {
-    String location = table.getLocation();
-    String otherLocation = other.table.getLocation();
-    try {
-      return (table.getName().equals(other.table.getName())
-              && location.startsWith("/")
-              && otherLocation.startsWith("/"))
-          ? Files.isSameFile(Path.of(location), Path.of(otherLocation))
-          : location.equals(otherLocation);
-    } catch (IOException e) {
-      throw new UncheckedIOException("Cannot compare " + location + " with " + otherLocation, e);
+    return resolveLocation().equals(other.resolveLocation())
+        && (selectEndpoints().equals(other.selectEndpoints())
+            || Interrupts.callInterruptibly(() -> hasLogOf(other.table)));
+  }
+
+  /** A copy in another store has the table's id, so the heads are compared as well. */
+  private boolean hasLogOf(Table other) {
+    // The handle of this version may be of a replaced incarnation.
+    Table current = table.getCatalog().loadTable(table.getName());
+    if (!current.getId().equals(other.getId())) {
+      return false;
     }
+    long earlierVersion = other.getSnapshot().getVersion();
+    Snapshot head = current.getSnapshot();
+    return earlierVersion <= head.getVersion()
+        && head.getVersion() <= other.getSnapshot().getVersion()
+        && other.getSnapshotAt(head.getVersion()).getTimestamp().equals(head.getTimestamp());
+  }
+
+  /** Two catalogs can reach one directory through different symbolic links. */
+  private String resolveLocation() {
+    String location = table.getLocation();
+    try {
+      return isLocal() ? Path.of(location).toRealPath().toString() : location;
+    } catch (NoSuchFileException e) {
+      return location;
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot resolve the symbolic links of " + location, e);
+    }
+  }
+
+  private boolean isLocal() {
+    return table.getLocation().startsWith("/");
+  }
+
+  private Map<String, String> selectEndpoints() {
+    return isLocal() ? Map.of() : storage.selectEndpoints();
+  }
+
+  /** Returns a text that is equal only for one location, without symbolic links, in one store. */
+  public String resolveAddress() {
+    return resolveLocation() + selectEndpoints();
+  }
+
+  /** Like {@link #getTableId}, but by {@link #resolveAddress}, to compare between catalogs. */
+  public String resolveTableKey() {
+    return resolveAddress() + "#" + snapshot.getIncarnation();
   }
 
   public void checkWritable() {
@@ -128,7 +165,8 @@ public record TableVersion(
 
   /** Returns a value that is equal for two objects that stand for the same version. */
   public List<Object> getIdentity() {
-    return List.of(getTableId(), snapshot.getVersion(), timeTravel, pendingChanges);
+    return List.of(
+        getTableId(), selectEndpoints(), snapshot.getVersion(), timeTravel, pendingChanges);
   }
 
   /** Returns another version of this table, which later commits do not invalidate. */

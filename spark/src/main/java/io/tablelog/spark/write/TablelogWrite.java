@@ -10,7 +10,7 @@ import io.tablelog.spark.convert.RowCondition;
 import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.TableVersion;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -147,8 +147,8 @@ final class TablelogWrite extends PartitionedWrite implements RetryableWrite {
   /** Each branch of a multi-insert is a commit, so an invalid one must fail before the first. */
   private void checkLaterBranches(
       Map<TablelogWrite, LogicalPlan> branches, Optional<BatchId> batch) {
-    Set<List<Object>> batchKeys = new HashSet<>();
-    batch.map(this::getBatchKey).ifPresent(batchKeys::add);
+    Map<TablelogWrite, BatchId> batches = new HashMap<>();
+    batch.ifPresent(id -> batches.put(this, id));
     for (TablelogWrite branch :
         branches.keySet().stream().dropWhile(branch -> !branch.equals(this)).skip(1).toList()) {
       var unused =
@@ -156,17 +156,24 @@ final class TablelogWrite extends PartitionedWrite implements RetryableWrite {
               branch.target, requireNonNull(branches.get(branch)), branch.parseOptions());
       BatchIds.findBatchId(branch.info.options())
           .ifPresent(
-              id ->
-                  checkArgument(
-                      batchKeys.add(branch.getBatchKey(id)),
-                      "Several INSERT clauses write table %s as batch %s; give each its own batch-number in its WITH options",
-                      branch.target.table().getName(),
-                      id));
+              id -> {
+                checkArgument(
+                    batches.entrySet().stream()
+                        .noneMatch(
+                            earlier ->
+                                isSameBatch(earlier.getValue(), id)
+                                    && earlier.getKey().target.readsHeadOf(branch.target)),
+                    "Several INSERT clauses write table %s as batch %s; give each its own batch-number in its WITH options",
+                    branch.target.table().getName(),
+                    id);
+                batches.put(branch, id);
+              });
     }
   }
 
-  private List<Object> getBatchKey(BatchId batch) {
-    return List.of(target.getTableId(), batch.writerId(), batch.batchNumber());
+  private static boolean isSameBatch(BatchId first, BatchId second) {
+    return first.writerId().equals(second.writerId())
+        && first.batchNumber() == second.batchNumber();
   }
 
   /** Spark calls this method before it asks for the distribution. */
