@@ -6,5 +6,7 @@
 - **Fix:** With `table.rtas-ctas.atomicity-enabled`, Flink creates the sink while it still handles the replacement, and the factory refuses it. Without that setting no
   connector can fix it. A recording connector on Flink 2.3.0 got equal tables, configurations, stack traces and calls for the statement and for a following `INSERT`,
   although it offered overwriting, staging and truncation. Only a catalog sees the drop.
+  A second attempt was to refuse every table that `AS SELECT` has declared. An instrumented factory got the same classes, comment and column types from such a table as from
+  `CREATE TABLE`, and Flink's converters build the tables of `CREATE` and `REPLACE ... AS SELECT` with the same code.
 - **Cost:** None.
 - **Test:** `SqlTest.refusesAnAtomicReplaceTable`, and `SqlTest.keepsNoFormerRowAfterAReplaceTable`, which is expected to fail.

@@ -3,10 +3,12 @@
 - **Found by:** A model-made review of the manual and the journal of 9b1592aa.
 - **Symptom:** **Partly open.** A job with the default writer id, started again without its state, appended its input again.
 - **Cause:** The default writer id was random.
-- **Fix:** A job with checkpoints derives the id from its serialized sources and operators, and a start without state fails while the table may have rows of that id.
-  Names and uids alone would have given one id to all instances of a program that read different topics. Twelve SQL queries on Kafka, file and generator sources
-  had twelve ids, each equal in two JVMs at different parallelism (Flink 2.3.0, planned but not run).
-- **Remains:** A job that commits once appends in each run, as Spark's `INSERT` does. Nothing tells its rerun from a second, equal statement, or from a reload after
-  a delete, so a refusal by the rows' digest was not built. Nor is a job recognized that has only written with an earlier release, or whose serialized operators have changed since its last run.
-- **Cost:** A job with checkpoints that is started anew on purpose needs a new `writer-id`.
-- **Test:** `RerunTest.refusesAStartWithoutStateUntilARestoreHasUndoneEveryBatch`, and `SqlTest.refusesABlindRerunOfAJobWithCheckpoints`.
+- **Fix:** A job with checkpoints derives the id from its sink's uid and its files or Kafka topics, and a start without state fails while the table may have rows of that id.
+  The first fix hashed all serialized operators, so it missed a job whose code had changed. That form remains for other sources. The random ids of earlier releases
+  register when their job resumes, and until then every new job on the table needs a `writer-id`.
+- **Remains:** A changed job on another connector counts as a new one. Such a source does not show which fields name its input, and comparing the source alone would refuse a second
+  `INSERT ... VALUES`, whose row is in an operator, and the jobs of the connector fault test, which tag one source with their names.
+  A job that commits once appends in each run, as Spark's `INSERT` does. Nothing tells its rerun from a second, equal statement.
+- **Cost:** A job with checkpoints needs a new `writer-id` if it is started anew on purpose, or shares its files or topics and its sink's uid with another job.
+- **Test:** `RerunTest.refusesAStartWithoutStateUntilARestoreHasUndoneEveryBatch` and `recognizesAFileSourceAfterItsOperatorsHaveChanged`, and
+  `StateVersionOneTest.refusesAStartWithoutStateUntilTheJobHasResumed`. `RerunTest.refusesTheRerunOfAChangedJobThatReadsNeitherFilesNorKafka` is expected to fail.

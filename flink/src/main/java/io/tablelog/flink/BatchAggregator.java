@@ -3,8 +3,10 @@ package io.tablelog.flink;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import io.tablelog.client.Table;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
+import io.tablelog.flink.JobFingerprints.Fingerprint;
 import io.tablelog.jobs.StreamSchemas;
 import java.util.Arrays;
 import java.util.List;
@@ -40,7 +42,7 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
   private final UUID sinkId;
   private final String writerOperatorId;
   private final boolean hasPeriodicCheckpoints;
-  private final @Nullable String derivedWriterId;
+  private final @Nullable Fingerprint fingerprint;
 
   /** The empty state that records an {@link InputChaining}. */
   private final @Nullable String chainingStateName;
@@ -49,7 +51,7 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
   private transient @Nullable BatchSequence batches;
   private transient @Nullable StateRecovery recovery;
   private transient @Nullable LeaseRenewal renewal;
-  private transient @Nullable DerivedWriter writerWithoutAlias;
+  private transient boolean isWriterRecorded;
   private transient long lastCheckpointId;
   private transient boolean isFinished;
 
@@ -58,13 +60,13 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
       UUID sinkId,
       String writerOperatorId,
       boolean hasPeriodicCheckpoints,
-      @Nullable String derivedWriterId,
+      @Nullable Fingerprint fingerprint,
       @Nullable String chainingStateName) {
     this.settings = settings;
     this.sinkId = sinkId;
     this.writerOperatorId = writerOperatorId;
     this.hasPeriodicCheckpoints = hasPeriodicCheckpoints;
-    this.derivedWriterId = derivedWriterId;
+    this.fingerprint = fingerprint;
     this.chainingStateName = chainingStateName;
   }
 
@@ -81,13 +83,8 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
             .withWriterOperator(writerOperatorId);
     recovery = new StateRecovery(client.table(), settings, runId);
     SinkState previous = Iterables.getOnlyElement(getStoredState().get(), null);
-    if (derivedWriterId != null) {
-      DerivedWriter writer = new DerivedWriter(client.table(), settings, derivedWriterId);
-      if (previous == null) {
-        previous = writer.startWithoutState(runId);
-      } else {
-        writerWithoutAlias = writer;
-      }
+    if (fingerprint != null && previous == null) {
+      previous = new DerivedWriter(client.table(), settings, fingerprint).startWithoutState(runId);
     }
     batches = new BatchSequence(settings, recovery.recoverState(previous));
     renewal = new LeaseRenewal(client.table(), settings.leaseTimeout(), lease -> false);
@@ -154,9 +151,9 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
     }
     if (finished.stream().anyMatch(batch -> !batch.content().files().isEmpty())) {
       checkSchema();
-      if (writerWithoutAlias != null) {
-        writerWithoutAlias.recordAlias(requireNonNull(batches).getState().nextBatch().writerId());
-        writerWithoutAlias = null;
+      if (!isWriterRecorded) {
+        recordWriter(requireNonNull(batches).getState().nextBatch().writerId());
+        isWriterRecorded = true;
       }
     }
     int count = finished.size();
@@ -165,6 +162,15 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
     for (PendingBatch batch : finished) {
       output.collect(new StreamRecord<>(new CommittableWithLineage<>(batch, lastCheckpointId, 0)));
     }
+  }
+
+  /** Lets a later start without state find the rows of {@code writerId}. */
+  private void recordWriter(String writerId) {
+    Table table = requireNonNull(client).table();
+    if (fingerprint != null) {
+      new DerivedWriter(table, settings, fingerprint).recordAlias(writerId);
+    }
+    EarlierReleaseWriters.registerWriter(table, writerId);
   }
 
   private void checkSchema() {

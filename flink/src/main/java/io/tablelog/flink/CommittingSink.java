@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
+import io.tablelog.flink.JobFingerprints.Fingerprint;
 import io.tablelog.parquet.write.TableWriter;
 import java.nio.ByteBuffer;
 import java.util.UUID;
@@ -122,7 +123,7 @@ final class CommittingSink extends TablelogSink
                 sinkId,
                 computeWriterOperatorId(results),
                 hasPeriodicCheckpoints,
-                deriveWriterId(results),
+                computeFingerprint(results),
                 chainingStateName))
         .uid("tablelog-batch")
         .forceNonParallel()
@@ -130,11 +131,9 @@ final class CommittingSink extends TablelogSink
   }
 
   /** Returns null if the job has its own writer id, or commits once like any other statement. */
-  private @Nullable String deriveWriterId(DataStream<?> results) {
+  private @Nullable Fingerprint computeFingerprint(DataStream<?> results) {
     return hasPeriodicCheckpoints && settings.writerId() == null
-        ? JobFingerprints.computeFingerprint(results, getWriterOperator(results))
-            .map("flink-"::concat)
-            .orElse(null)
+        ? JobFingerprints.computeFingerprint(results, getWriterOperator(results)).orElse(null)
         : null;
   }
 

@@ -1,16 +1,27 @@
 package io.tablelog.flink;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.io.OutputStream;
+import java.io.Serializable;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.dag.Transformation;
+import org.apache.flink.core.fs.Path;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.transformations.AbstractMultipleInputTransformation;
 import org.apache.flink.streaming.api.transformations.BroadcastStateTransformation;
@@ -24,7 +35,11 @@ import org.apache.flink.streaming.api.transformations.TwoInputTransformation;
 import org.apache.flink.streaming.api.transformations.WithBoundedness;
 import org.jspecify.annotations.Nullable;
 
-/** Recognizes two submissions of one job by the serialized sources and operators before a sink. */
+/**
+ * Recognizes two submissions of one job. A source of files or Kafka topics is compared by their
+ * names. Any other source does not show what it reads, so it and all operators are compared in
+ * serialized form.
+ */
 final class JobFingerprints {
   /** Kafka's source has a random client id unless it has a consumer group. */
   private static final Pattern RANDOM_CLIENT_ID = Pattern.compile("KafkaSource--?\\d+");
@@ -34,35 +49,75 @@ final class JobFingerprints {
       Pattern.compile(
           "org\\.apache\\.flink\\..*\\.(LatestOffsetsInitializer|SocketTextStreamFunction)");
 
+  private static final Pattern KAFKA_SUBSCRIBER_CLASS =
+      Pattern.compile("org\\.apache\\.flink\\.connector\\.kafka\\..*Subscriber");
+
+  /** A SQL source has the partition directories that existed when it was planned. */
+  private static final Pattern PARTITION_PATH = Pattern.compile("(.*?)((?:/[^/=]+=[^/]*)*)/?");
+
   private JobFingerprints() {}
+
+  /** The hash of a job without its partition directories, and the range of those. */
+  record Fingerprint(String hash, PartitionRange partitions) implements Serializable {}
 
   /**
    * {@code writer} is the sink's writer operator in the job of {@code stream}. Returns nothing if a
    * source cannot repeat its input.
    */
-  static Optional<String> computeFingerprint(DataStream<?> stream, Transformation<?> writer) {
-    var hasher = new HashingOutputStream(Hashing.murmur3_128(), OutputStream.nullOutputStream());
-    try (StableObjectOutput output = new StableObjectOutput(hasher)) {
-      output.writeObject(writer.getUid());
-      output.writeObject(
-          new TreeMap<>(stream.getExecutionConfig().getGlobalJobParameters().toMap()));
-      for (Transformation<?> node : writer.getInputs().get(0).getTransitivePredecessors()) {
-        // Whether the SQL sink adds an exchange depends on the parallelism.
-        if (!(node instanceof PartitionTransformation)) {
-          output.writeObject(getLogic(node));
-        }
-        // A bounded Kafka source has the same class for the offsets at which it ends.
-        if (output.hasLiveInputClass
-            && node instanceof WithBoundedness source
-            && source.getBoundedness() != Boundedness.BOUNDED) {
-          return Optional.empty();
-        }
-        output.hasLiveInputClass = false;
+  static Optional<Fingerprint> computeFingerprint(DataStream<?> stream, Transformation<?> writer) {
+    Set<String> inputNames = new TreeSet<>();
+    List<String> partitions = new ArrayList<>();
+    List<String> logicHashes = new ArrayList<>();
+    boolean readsOnlyFiles = true;
+    boolean hasUnknownSource = false;
+    for (Transformation<?> node : writer.getInputs().get(0).getTransitivePredecessors()) {
+      // Whether the SQL sink adds an exchange depends on the parallelism.
+      if (node instanceof PartitionTransformation) {
+        continue;
       }
+      StableObjectOutput logic = serializeObject(getLogic(node));
+      if (!(node instanceof WithBoundedness source)) {
+        logicHashes.add(logic.getHash());
+        continue;
+      }
+      // A bounded Kafka source has the same class for the offsets at which it ends.
+      if (logic.hasLiveInputClass && source.getBoundedness() != Boundedness.BOUNDED) {
+        return Optional.empty();
+      }
+      readsOnlyFiles &= !logic.paths.isEmpty();
+      for (Path path : logic.paths) {
+        Matcher parts = PARTITION_PATH.matcher(path.toUri().toASCIIString());
+        checkState(parts.matches());
+        inputNames.add(parts.group(1));
+        partitions.add(parts.group(2));
+      }
+      logic.subscribers.forEach(topics -> inputNames.add(serializeObject(topics).getHash()));
+      if (logic.paths.isEmpty() && logic.subscribers.isEmpty()) {
+        hasUnknownSource = true;
+        logicHashes.add(logic.getHash());
+      }
+    }
+    String text = writer.getUid() + inputNames;
+    if (hasUnknownSource) {
+      text +=
+          logicHashes.toString()
+              + new TreeMap<>(stream.getExecutionConfig().getGlobalJobParameters().toMap());
+    }
+    return Optional.of(
+        new Fingerprint(
+            Hashing.murmur3_128().hashUnencodedChars(text).toString(),
+            readsOnlyFiles ? PartitionRange.of(partitions) : PartitionRange.ALL));
+  }
+
+  private static StableObjectOutput serializeObject(Object value) {
+    try (StableObjectOutput output =
+        new StableObjectOutput(
+            new HashingOutputStream(Hashing.murmur3_128(), OutputStream.nullOutputStream()))) {
+      output.writeObject(value);
+      return output;
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot serialize an operator before the Tablelog sink", e);
     }
-    return Optional.of(hasher.hash().toString());
   }
 
   private static Object getLogic(Transformation<?> node) {
@@ -88,20 +143,39 @@ final class JobFingerprints {
 
   /** Omits random ids, and the sink's own operator, which changes with the table's definition. */
   private static final class StableObjectOutput extends ObjectOutputStream {
+    private final HashingOutputStream hasher;
+    private final Map<String, String> strings = new HashMap<>();
+    private final List<Path> paths = new ArrayList<>();
+    private final List<Object> subscribers = new ArrayList<>();
     private boolean hasLiveInputClass;
 
-    StableObjectOutput(OutputStream output) throws IOException {
-      super(output);
+    StableObjectOutput(HashingOutputStream hasher) throws IOException {
+      super(hasher);
+      this.hasher = hasher;
       enableReplaceObject(true);
+    }
+
+    /** Can be called once. */
+    String getHash() {
+      return hasher.hash().toString();
     }
 
     @Override
     protected @Nullable Object replaceObject(Object value) {
-      hasLiveInputClass |= LIVE_INPUT_CLASS.matcher(value.getClass().getName()).matches();
-      return value instanceof BatchingOperator
-              || (value instanceof String text && RANDOM_CLIENT_ID.matcher(text).matches())
-          ? null
-          : value;
+      if (value instanceof String text) {
+        // The serialized form must not depend on which equal strings are one instance.
+        return RANDOM_CLIENT_ID.matcher(text).matches()
+            ? null
+            : strings.computeIfAbsent(text, first -> first);
+      }
+      String className = value.getClass().getName();
+      hasLiveInputClass |= LIVE_INPUT_CLASS.matcher(className).matches();
+      if (value instanceof Path[] inputPaths) {
+        paths.addAll(List.of(inputPaths));
+      } else if (KAFKA_SUBSCRIBER_CLASS.matcher(className).matches()) {
+        subscribers.add(value);
+      }
+      return value instanceof BatchingOperator ? null : value;
     }
   }
 }

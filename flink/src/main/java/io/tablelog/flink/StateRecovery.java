@@ -48,7 +48,7 @@ record StateRecovery(Table table, SinkSettings settings, RunId runId) {
   }
 
   private SinkState createInitialState() {
-    String writerId = requireNonNullElse(settings.writerId(), "flink-" + runId.text());
+    String writerId = requireNonNullElse(settings.writerId(), "flink-run-" + runId.text());
     return new SinkState(settings.tableId(), runId, BatchId.of(writerId, 0), List.of());
   }
 

@@ -11,6 +11,7 @@ import io.tablelog.core.expression.Predicates;
 import io.tablelog.testing.KnownBugs;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.functions.RichMapFunction;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
@@ -238,39 +239,70 @@ class RerunTest extends SequenceJobFixture {
   /** Has its partition directories in the same form as the source of a SQL filesystem table. */
   private static final class DirectorySource extends NumberSequenceSource {
     private static final long serialVersionUID = 1;
-    final Path[] inputPaths;
+
+    @SuppressWarnings("UnusedVariable") // It is serialized.
+    private final Path[] inputPaths;
 
     DirectorySource(Path... inputPaths) {
       super(0, 1);
       this.inputPaths = inputPaths;
     }
+  }
 
-    String computeFingerprint() {
-      DataStream<Long> ids =
-          createEnvironment(Map.of())
-              .fromSource(this, WatermarkStrategy.noWatermarks(), inputPaths[0].getName());
-      return JobFingerprints.computeFingerprint(ids, ids.map(id -> id).getTransformation())
-          .orElseThrow();
-    }
+  private void loadDirectories(String tag, String... directories) throws Exception {
+    var environment = createEnvironment(FREQUENT_CHECKPOINTS);
+    environment
+        .fromSource(
+            new DirectorySource(Stream.of(directories).map(Path::new).toArray(Path[]::new)),
+            WatermarkStrategy.noWatermarks(),
+            "files")
+        .map(id -> Row.of(id, tag), ROW_TYPE)
+        .sinkTo(createSink().build())
+        .uid("sink");
+    environment.execute();
   }
 
   @Test
   void recognizesAFileSourceWithAnotherPartition() throws Exception {
-    String expected = new DirectorySource(new Path("/s/d=1")).computeFingerprint();
+    loadDirectories("a", "/s/d=1");
+    for (String directories : List.of("/s/d=1", "/s/d=0,/s/d=1,/s/d=2", "/s", "/s/d=1/h=0")) {
+      assertThatThrownBy(() -> loadDirectories("a", directories.split(",")))
+          .hasStackTraceContaining("The same job has written");
+    }
 
-    String actual =
-        new DirectorySource(new Path("/s/d=1"), new Path("/s/d=2")).computeFingerprint();
+    loadDirectories("a", "/s/d=10");
+    loadDirectories("a", "/other/d=1");
 
-    KnownBugs.expectFailure(
-        "flink-same-sql-gets-other-fingerprint", () -> assertThat(actual).isEqualTo(expected));
+    assertThat(table.getSnapshot().getRowCount()).isEqualTo(6);
+  }
+
+  @Test
+  void recognizesAFileSourceAfterItsOperatorsHaveChanged() throws Exception {
+    loadDirectories("old", "/s");
+
+    for (String directory : List.of("/s", "/s/d=1")) {
+      assertThatThrownBy(() -> loadDirectories("new", directory))
+          .hasStackTraceContaining("The same job has written");
+    }
+  }
+
+  @Test
+  void refusesTheRerunOfAChangedJobThatReadsNeitherFilesNorKafka() throws Exception {
+    runWithCheckpoints(createSink(), 0, 2);
+
+    KnownBugs.expectFailure("flink-rerun-without-state-appends", () -> assertRerunRefused(1));
   }
 
   @Test
   void acceptsAFailoverOfAReloadAfterAnotherWriterHasAppended() throws Exception {
     try (var append = table.beginAppend()) {
-      append.commitBatch(BatchId.of("derived", 0));
+      append.commitBatch(BatchId.of("flink-derived", 0));
     }
-    DerivedWriter writer = new DerivedWriter(table, createSink().loadSettings(), "derived");
+    DerivedWriter writer =
+        new DerivedWriter(
+            table,
+            createSink().loadSettings(),
+            new JobFingerprints.Fingerprint("derived", PartitionRange.ALL));
     SinkState expected = writer.startWithoutState(new RunId("reload"));
     runWithCheckpoints(createSink(), 0, 2);
 

@@ -392,9 +392,8 @@ class SqlTest extends FlinkFixture {
     insertLimitedDecimals(1);
 
     assertIdsBelow(3);
-    insertLimitedDecimals(2);
-
-    KnownBugs.expectFailure("flink-same-sql-gets-other-fingerprint", () -> assertIdsBelow(3));
+    assertThatThrownBy(() -> insertLimitedDecimals(2))
+        .hasStackTraceContaining("The same job has written");
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Map;
 import org.apache.flink.core.fs.Path;
 import org.apache.flink.util.FileUtils;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +48,22 @@ class StateVersionOneTest extends FlinkFixture {
     }
     finishFromSavepoint(createSink(), getFixturePath(fixture, "savepoint").toString());
     assertIdsBelow(SequenceJob.ROW_COUNT);
+  }
+
+  @Test
+  void refusesAStartWithoutStateUntilTheJobHasResumed() throws Exception {
+    copyTable("committed");
+    assertThatThrownBy(
+            () -> SequenceJob.startJob(createSink(), SequenceJob.FREQUENT_CHECKPOINTS).finishJob())
+        .hasStackTraceContaining("stored no fingerprint");
+
+    finishFromSavepoint(createSink(), getFixturePath("committed", "savepoint").toString());
+    assertIdsBelow(SequenceJob.ROW_COUNT);
+
+    // Each SequenceJob has a source of its own.
+    SequenceJob.startJob(createSink(), SequenceJob.FREQUENT_CHECKPOINTS).finishJob();
+    assertThat(catalog.loadTable("t").getSnapshot().getRowCount())
+        .isEqualTo(2 * SequenceJob.ROW_COUNT);
   }
 
   @ParameterizedTest
