@@ -56,6 +56,22 @@ def compare_spark():
     print_failure("Spark, NOT LIKE", spark.table("plain.db.sales").where("store = 1 OR region NOT LIKE 'e%'").collect)
 
 
+def compare_footer_filters():
+    for name, sql_type, values, condition in [
+        ("nan", "double", pyarrow.array([1.0, float("nan")]), "v > 100"),
+        ("millis", "timestamp", pyarrow.array([2000], pyarrow.timestamp("ms", "UTC")), "v > timestamp_seconds(1)"),
+    ]:
+        (DIRECTORY / name).mkdir(parents=True)
+        pyarrow.parquet.write_table(pyarrow.table({"v": values}), DIRECTORY / name / "0.parquet")
+        # Without bounds in the manifest, only the reader's own filter can skip rows.
+        spark.sql(
+            f"CREATE TABLE plain.db.{name} (v {sql_type}) TBLPROPERTIES"
+            " ('write.metadata.metrics.default' = 'none', 'read.parquet.vectorization.enabled' = 'false')"
+        )
+        spark.sql(f"CALL plain.system.add_files('db.{name}', '`parquet`.`{DIRECTORY / name}`')")
+        print_result(f"Spark, added {name}", 1, len(spark.table(f"plain.db.{name}").where(condition).collect()))
+
+
 def compare_pyiceberg():
     # pyiceberg cannot decode the bounds that Iceberg stored before a widening.
     spark.sql(
@@ -108,6 +124,7 @@ def compare_pyiceberg_file():
 
 
 compare_spark()
+compare_footer_filters()
 compare_pyiceberg()
 compare_added_files()
 compare_delta_file()

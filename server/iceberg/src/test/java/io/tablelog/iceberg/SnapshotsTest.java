@@ -82,6 +82,26 @@ final class SnapshotsTest extends CatalogFixture {
   }
 
   @Test
+  void reachesAVersionInWhichAPartitionNameWasAnotherColumnOnlyByName() {
+    long earlierVersion = appendFiles(0, 2, 1);
+    loadTable(server);
+    table.alterTable(SchemaChange.renameColumn("day", "zone"));
+    assertThat(loadTable(server).snapshot(earlierVersion)).isNotNull();
+
+    long version =
+        table
+            .alterTable(
+                SchemaChange.renameColumn("id", "key"), SchemaChange.renameColumn("zone", "ID"))
+            .version();
+
+    assertThat(loadTable(server).snapshots())
+        .extracting(Snapshot::snapshotId)
+        .containsExactly(version);
+    assertThat(planFiles(startLoad(server, TABLE + ":v" + earlierVersion, 2).join().newScan()))
+        .isEqualTo(listExpectedFiles());
+  }
+
+  @Test
   void hasEveryVersionOfATableThatChangesSlowly() {
     Map<Long, Map<String, Long>> filesByVersion = new TreeMap<>();
     for (Runnable change :

@@ -4,10 +4,14 @@ import static io.tablelog.conformance.Rows.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.common.io.Resources;
 import io.tablelog.client.Table;
 import io.tablelog.data.input.RowSource;
+import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,6 +24,7 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The cases in which the rules of Iceberg's Java readers differ from those of SQL. */
 @ExtendWith(Engines.Resolver.class)
@@ -81,6 +86,44 @@ class IcebergReaderTest {
 
     KnownBugs.expectFailure(
         "iceberg-spark-misses-negative-zero", () -> assertThat(records).hasSameSizeAs(ZEROS));
+  }
+
+  @Test
+  void skipsNoImportedRowGroupWithMilliseconds(@TempDir Path directory) throws Exception {
+    new ForeignFile("optional int64 v (TIMESTAMP(MILLIS,true));")
+        .addRow(row -> row.add(0, 2_000L))
+        .writeFile(directory);
+    Table table = engines.createTable("v timestamp");
+    engines.dataEngine.importFiles(table, directory.toString()).commitWithoutBatchId();
+    Expression filter = Expressions.greaterThan("v", 1_000_000L);
+
+    assertThat(engines.iceberg.loadTable(table).newScan().filter(filter).planFiles()).hasSize(1);
+    List<Record> records = readRowGroups(table, filter);
+    KnownBugs.expectFailure(
+        "iceberg-spark-misses-imported-millisecond-timestamps",
+        () -> assertThat(records).hasSize(1));
+
+    engines
+        .dataEngine
+        .createCompactor(table, CompactionOptions.DEFAULT.withRewriteAll(true))
+        .runPass();
+    assertThat(readRowGroups(table, filter)).hasSize(1);
+  }
+
+  /** pyarrow wrote the values 1, NaN and 2, with bounds that ignore NaN. */
+  @Test
+  void skipsNoImportedRowGroupWithNan(@TempDir Path directory) throws Exception {
+    Files.write(
+        directory.resolve("0.parquet"),
+        Resources.toByteArray(Resources.getResource("pyarrow-nan.parquet")));
+    Table table = engines.createTable("score double");
+    engines.dataEngine.importFiles(table, directory.toString()).commitWithoutBatchId();
+    Expression filter = Expressions.greaterThan("score", 100.0);
+
+    assertThat(engines.iceberg.loadTable(table).newScan().filter(filter).planFiles()).hasSize(1);
+    List<Record> records = readRowGroups(table, filter);
+    KnownBugs.expectFailure(
+        "iceberg-spark-misses-imported-nan", () -> assertThat(records).hasSize(3));
   }
 
   @Test

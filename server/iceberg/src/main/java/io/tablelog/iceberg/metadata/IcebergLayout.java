@@ -207,12 +207,8 @@ public final class IcebergLayout {
       if (column.lowerBound() != null
           && column.upperBound() != null
           && (!isFloatingPoint || column.nanCount() == 0)) {
-        Type type = schema.findType(field.id());
-        lowerBounds.put(
-            field.id(),
-            Conversions.toByteBuffer(type, convertLowerBound(field, column.lowerBound())));
-        upperBounds.put(
-            field.id(), Conversions.toByteBuffer(type, convertValue(field, column.upperBound())));
+        putBound(lowerBounds, field, column.lowerBound());
+        putBound(upperBounds, field, column.upperBound());
       }
     }
     // Iceberg orders a null partition value first, so Trino would return it for "less than".
@@ -234,13 +230,14 @@ public final class IcebergLayout {
         upperBounds);
   }
 
-  /** A zero stands for both signs, and Iceberg orders the negative one first. */
-  private static Object convertLowerBound(Field field, Value value) {
+  /** Omits a floating-point zero, whose sign is unknown. Spark answers min and max from bounds. */
+  private void putBound(Map<Integer, ByteBuffer> bounds, Field field, Value value) {
     Object bound = convertValue(field, value);
-    if (bound instanceof Float number && number == 0) {
-      return -0.0f;
+    if ((bound instanceof Float || bound instanceof Double)
+        && ((Number) bound).doubleValue() == 0) {
+      return;
     }
-    return bound instanceof Double number && number == 0 ? (Object) (-0.0) : bound;
+    bounds.put(field.id(), Conversions.toByteBuffer(schema.findType(field.id()), bound));
   }
 
   private static Object convertValue(Field field, Value value) {

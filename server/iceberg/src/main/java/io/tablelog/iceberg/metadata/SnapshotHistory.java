@@ -122,27 +122,33 @@ public record SnapshotHistory(List<ExportSnapshot> snapshots, Map<Integer, Strin
   }
 
   /**
-   * Returns the snapshots whose partition bounds have the encodings of {@code layout}. pyiceberg
-   * decodes the bounds of every listed snapshot by the current types.
+   * Returns the newest snapshots that readers can interpret by the partition columns of {@code
+   * layout}. pyiceberg decodes the bounds of every listed snapshot by the current types, and
+   * Iceberg matches a filter's names with the current partition names.
    */
   public SnapshotHistory retainPartitionTypes(IcebergLayout layout) {
     Map<Integer, Boolean> matchesBySchemaId = new HashMap<>();
     matchesBySchemaId.put(getCurrent().getSchemaId(), true);
-    ExportSnapshot oldest =
-        snapshots.stream()
-            .filter(
-                snapshot ->
-                    matchesBySchemaId.computeIfAbsent(
-                        snapshot.getSchemaId(),
-                        id -> hasPartitionTypes(SchemaParser.fromJson(schemas.get(id)), layout)))
-            .findFirst()
-            .orElseThrow();
-    return retainVersions(oldest.getVersion(), Long.MAX_VALUE);
+    long oldestVersion = 0;
+    for (ExportSnapshot snapshot : snapshots) {
+      if (!matchesBySchemaId.computeIfAbsent(
+          snapshot.getSchemaId(),
+          id -> hasPartitionTypes(SchemaParser.fromJson(schemas.get(id)), layout))) {
+        oldestVersion = snapshot.getVersion() + 1;
+      }
+    }
+    return retainVersions(oldestVersion, Long.MAX_VALUE);
   }
 
   private static boolean hasPartitionTypes(Schema schema, IcebergLayout layout) {
-    return layout.getDefinition().getPartitionFieldIds().stream()
-        .allMatch(id -> schema.findType(id).typeId() == layout.getSchema().findType(id).typeId());
+    return layout.getDefinition().getPartitionFields().stream()
+        .allMatch(
+            field ->
+                schema.findType(field.id()).typeId()
+                        == layout.getSchema().findType(field.id()).typeId()
+                    && schema.columns().stream()
+                        .filter(column -> column.name().equalsIgnoreCase(field.name()))
+                        .allMatch(column -> column.fieldId() == field.id()));
   }
 
   private static long sumValues(

@@ -13,6 +13,7 @@ import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.testing.KnownBugs;
 import java.time.InstantSource;
 import java.util.List;
+import org.apache.iceberg.Metrics;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
@@ -115,6 +116,15 @@ final class IcebergLayoutTest {
     assertThat(mayMatch(createFile(1, 1), Expressions.greaterThan("x", 2.0))).isTrue();
     assertThat(mayMatch(createFile(0, 0), Expressions.equal("x", -0.0))).isTrue();
     assertThat(mayMatch(createFile(0, -0.0), Expressions.equal("x", 0.0))).isTrue();
+  }
+
+  @Test
+  void exportsNoBoundOfZeroBecauseSparkReturnsItAsTheMinimum() {
+    Metrics zero = layout.convertStatistics(createFile(0, 0));
+
+    assertThat(zero.lowerBounds()).isEmpty();
+    assertThat(zero.upperBounds()).isEmpty();
+    assertThat(layout.convertStatistics(createFile(0, 1)).lowerBounds()).containsOnlyKeys(2);
   }
 
   @Test
