@@ -66,6 +66,7 @@ final class HistoryRun {
         survivors = deployment.finishClients();
         if (purger != null) {
           purger.awaitStop();
+          purger.purgeBesidePin(directory.resolve("purger"));
         }
         if (archiver != null) {
           log.addAll(archiver.finishCopying());
