@@ -6,7 +6,7 @@ The planner's state and its holds were designed for a merge of 50,000 files that
 
 ## Design of the scenario
 
-Real files of 256 MB would need 13 TB. We kept the file count, the duration and the number of concurrent commits, and made the files small. A function in the `MATCHED` clause sleeps for each row until 70% of the run has passed. Pausing alone would
+Real files of 256 MB would need 13 TB. We kept the file count, the duration and the number of concurrent commits, and made the files small. A function in the `MATCHED` clause sleeps for each row until 80% of the run has passed. Pausing alone would
 also have filled the time, but then no kill would have hit a running task. Each file has its own partition, because maintenance would otherwise compact the 50,000 files before the merge reads them.
 
 Spark's `local-cluster` mode runs its master in the driver, so pausing the driver would pause the cluster too. The scenario starts a standalone master in its own process.

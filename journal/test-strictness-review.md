@@ -11,7 +11,7 @@ f5e01b83 or a slightly later commit, on five cores of an overloaded machine. Non
 | The dropped `MERGE` form (63c7bba7) | Restored, with an equivalent pair of statements for Delta. Several matches may be refused only where the manual says so. | Seeds 0 to 14 and 5010 pass. In 21 programs of a generator biased to this form, 70 such merges were equal, one failed on both engines, and Delta's extension refused one. The other eight failed seeds were never recorded. |
 | Refused time travel | It was too wide, and passed after any attempted replacement. It passes only after one that changed the columns or partitions. | Those 21 programs had 173 equal reads and 17 such refusals. |
 | Promise seeds 41, 75, 82 and 83 | No violation at 240 s, each at its first attempt. The original options of the last three were not recorded, and the load was low. | 41 with `--think-millis 20` (14,631 calls); the others with the defaults (10,974, 4,599 and 5,770); 82 and 83 also with `--erasure` (3,836 and 3,167). |
-| Purges in the promise check | The coordinator purges too, and a run needs a complete purge. The clients' own purges still mostly end with a kill or a timeout. Under these faults a purge takes minutes, so the rule finds only gross errors. | Seed 82 before: 2 of 9 complete. Seed 83 after: 4 of 9, with both of the coordinator's. In runs of 45 s, a purge that skips its erasure broke `PURGED_FILE` 44 times, but one that does not wait for pins went undetected. |
+| Purges in the promise check | The coordinator purges too, and a run needs a complete purge. The clients' own purges still mostly end with a kill or a timeout. Under these faults a purge takes minutes, so the rule found only gross errors. A last purge now runs beside a pin, after the faults; its author is not this reviewer. | Seed 82 before: 2 of 9 complete. Seed 83 after: 4 of 9, with both of the coordinator's. In runs of 45 s, a purge that skips its erasure broke `PURGED_FILE` 44 times, but one that does not wait for pins went undetected. The last purge detects it with seed 1, and no other purge of that run did. |
 | The driver fence | It was weaker: the sink can also fail an unfenced driver. The resumed driver must start no further micro-batch, and `S3CheckpointTest` requires the fence's own error from a real query. | That test fails without the epoch check. The connector fault test passes with seed 0, and was not run without the fence. |
 | Conformance seeds (bbb2f34d) | It was weaker, and has four again. | Seeds 0 to 3 pass. |
 | The router's ping latency (be596a3f) | The test was scaled with the silence timeout, but hid a change: the original latency costs two false alarms instead of one. A further case has that latency and the original time limit. | The original assertion fails after one commit, and holds after two. Each commit stays on its committer. |
@@ -20,7 +20,7 @@ f5e01b83 or a slightly later commit, on five cores of an overloaded machine. Non
 | `hold-in-memory-ignored` | The scenario is strict, but the random check was ineffective: the job's next advance absorbed the append that had broken the hold. That append checks its own commit time. The build keeps the scenario, which is faster. | Before, no eligible seed below 20,000 detected it; after, 6 below 6,000 do. Without the bug, all 4,082 eligible seeds below 100,000 pass. |
 | Two seeded bugs adapted in 833c25ac | As strict: the same faults, on the changed lines. | Both are detected. `delete-before-decision` fails 25 of 30 seeds, many by P5. |
 | `ErasureModel` after a lost baseline | As strict for random seeds, which never enable the exemption. In two scripted tests, only a file that a later version removed or amended may lack statistics. | Read only. |
-| The long merge's timing (85cf9be1) | The faults and checks are the same, and the pause is 41% of the run instead of 40%. The time to finish grew from 20% to 30%, so that limit is looser, and is not restored. | With the old timing, 200 files and 300 s: exact rows and one commit, but the run **failed**, because the merge ended after the appends. The full size was not run. |
+| The long merge's timing (85cf9be1) | The faults and checks are the same, and the pause is 41% of the run instead of 40%. The time to finish grew from 20% to 30%, so that limit was looser. The old timing has since been restored, but not run at the full size. | With the old timing, 200 files and 300 s: exact rows and one commit, but the run **failed**, because the merge ended after the appends. The full size was not run. |
 | Paged plans (e96051fd) | No fault found. Each path checks the handle's version after its last page, and a repetition passes the gate that prevents starvation. | Read only. |
 | The checkpoint's commit check (b56ea6a8) | No fault found. Only the offset log, which the fence protects, skips the request. | Read only. |
 | The baseline from cached objects (3f13b845) | No fault found. The known baseline only advances, and is recorded before the object is tested against it. | Read only. |

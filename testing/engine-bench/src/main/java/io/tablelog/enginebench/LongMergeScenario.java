@@ -30,7 +30,7 @@ import org.apache.spark.sql.SparkSession;
  */
 final class LongMergeScenario {
   /** The share of the run for which the merge is throttled. It must commit in the remainder. */
-  private static final double THROTTLED_SHARE = 0.7;
+  private static final double THROTTLED_SHARE = 0.8;
 
   private static final int WRITERS_PER_PROCESS = 150;
   private static final String SPARK_CLASS_PATH = System.getProperty("java.class.path");
@@ -108,11 +108,11 @@ final class LongMergeScenario {
       throws IOException, InterruptedException {
     RunningDriver original = startDriver("original", masterUrl);
     killExecutorsAt(0.15, cluster);
-    waitUntil(0.2);
+    waitUntil(0.25);
     original.process().sendSignal("STOP");
     waitUntil(0.5);
     RunningDriver concurrentRerun = startDriver("concurrent_rerun", masterUrl);
-    waitUntil(0.78);
+    waitUntil(0.75);
     original.process().sendSignal("CONT");
     killExecutorsAt(0.9, cluster);
     killExecutorsAt(1.02, cluster);
