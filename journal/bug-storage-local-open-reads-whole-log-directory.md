@@ -6,4 +6,4 @@
 - **Cause:** The local store sorted all names of a directory before it skipped those before the start key.
 - **Fix:** It skips them while it reads the directory.
 - **Cost:** Opening a local table still reads every name in `log/`, and waits up to 2 s for that.
-- **Test:** `DirectoryListerTest`, which needs the new signature and so was not seen failing
+- **Test:** `DirectoryListerTest`, which fails without the filter.

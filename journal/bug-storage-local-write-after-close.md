@@ -6,4 +6,4 @@
 - **Cause:** By reading: closing a local store did not wait for a write that its caller had abandoned.
 - **Fix:** It waits up to 5 s for running operations.
 - **Cost:** Closing can take that much longer.
-- **Test:** `BlockingExecutorTest`, which needs the new method and so was not seen failing
+- **Test:** `LocalStoreCloseTest` and `BlockingExecutorTest`. Each fails without the wait.
