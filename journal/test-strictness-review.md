@@ -6,7 +6,7 @@ f5e01b83 or a slightly later commit, on five cores of an overloaded machine. Non
 | Item | Result | What was run |
 |---|---|---|
 | A request and its own inbox copy in one log object | Covered. `RoundTest` tries both orders. No random seed is known to reach it. | Its seeded bug is detected. |
-| The overload rate after a silent crash | It was weaker, and is tightened. A client whose ping was lost sends no other until that one times out, so it can stall for 4.6 s although the server is back. That stall remains. The rate is required throughout, with that time as the outage, and the old bound on the whole backlog still applies. Pings in this simulation time out as real ones do, instead of after 30 s. | With no allowance, 31 of 512 seeds failed; real ping timeouts alone fixed 1 of the first 15. With it, seeds 0 to 511 pass in the silent form. |
+| The overload rate after a silent crash | It was weaker, and is tightened. A client whose ping was lost sends no other until that one times out, so it can stall for 4.6 s although the server is back. That stall was [fixed later](bug-log-lost-ping-stalls-client.md), which also undid the rest of this change. The rate is required throughout, with that time as the outage, and the old bound on the whole backlog still applies. Pings in this simulation time out as real ones do, instead of after 30 s. | With no allowance, 31 of 512 seeds failed; real ping timeouts alone fixed 1 of the first 15. With it, seeds 0 to 511 pass in the silent form. |
 | The uptime in the fixtures | It equals the real server's answer. But seeds 117 and 172 passed even when clients ignored it, so seed 214 is added. | Without the uptime, seeds 190 and 214 fail. |
 | The dropped `MERGE` form (63c7bba7) | Restored, with an equivalent pair of statements for Delta. Several matches may be refused only where the manual says so. | Seeds 0 to 14 and 5010 pass. In 21 programs of a generator biased to this form, 70 such merges were equal, one failed on both engines, and Delta's extension refused one. The other eight failed seeds were never recorded. |
 | Refused time travel | It was too wide, and passed after any attempted replacement. It passes only after one that changed the columns or partitions. | Those 21 programs had 173 equal reads and 17 such refusals. |

@@ -64,6 +64,7 @@ public final class GrpcConnection implements ServerConnection, TableBackend, Aut
   private final List<Supplier<ManagedChannel>> readChannels;
   private final List<ManagedChannel> openChannels = new ArrayList<>();
   private final AtomicInteger readCount = new AtomicInteger();
+  private final AtomicInteger reconnectCount = new AtomicInteger();
   private volatile boolean closed;
 
   /**
@@ -146,6 +147,7 @@ public final class GrpcConnection implements ServerConnection, TableBackend, Aut
   public CompletableFuture<Optional<Duration>> pingServer(Duration timeout) {
     // The caller paces its probes; gRPC's own backoff would hide a restart for up to two minutes.
     listChannels().forEach(ManagedChannel::resetConnectBackoff);
+    int generation = reconnectCount.get();
     return sendCall(
             commitChannel,
             TablesGrpc.getPingMethod(),
@@ -155,9 +157,10 @@ public final class GrpcConnection implements ServerConnection, TableBackend, Aut
         .whenComplete(
             (answer, failure) -> {
               if (failure != null
-                  && Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED) {
+                  && Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED
+                  && reconnectCount.compareAndSet(generation, generation + 1)) {
                 // TCP's backoff would hide the return of a host too, so later calls use new
-                // connections.
+                // connections. The timeout of an overlapping ping must not abort their handshakes.
                 listChannels().forEach(ManagedChannel::enterIdle);
               }
             })

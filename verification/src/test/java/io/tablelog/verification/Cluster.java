@@ -74,9 +74,6 @@ final class Cluster {
   /** Otherwise a crash leaves its pending calls without an answer, as a power loss does. */
   boolean resetsConnectionsOnCrash;
 
-  /** Otherwise a lost ping fails as late as any other call, which is later than a real one. */
-  boolean appliesPingTimeout;
-
   Cluster(long seed) {
     loop = new EventLoop(seed);
     storage = new SimulatedStorage(loop);

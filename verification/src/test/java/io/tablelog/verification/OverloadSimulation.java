@@ -23,9 +23,6 @@ final class OverloadSimulation {
   private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
   private static final Duration NORMAL_LATENCY = Duration.ofSeconds(1);
 
-  /** A client whose ping a silent crash has lost sends no other for this long. */
-  private static final Duration MAX_PING_TIMEOUT = Duration.ofMillis(4600);
-
   final Cluster cluster;
   private final EventLoop loop;
 
@@ -33,7 +30,6 @@ final class OverloadSimulation {
     cluster = Benchmarks.createCluster(seed, 0);
     loop = cluster.loop;
     cluster.resetsConnectionsOnCrash = resetsConnections;
-    cluster.appliesPingTimeout = true;
     cluster.serverTaskCost = TASK_COST;
     cluster.maxPendingCount = MAX_PENDING_COUNT;
   }
@@ -74,15 +70,15 @@ final class OverloadSimulation {
     writers.startAppends(interval, interval);
     loop.advanceTime(OVERLOAD_TIME);
     writers.stopAppends();
-    boolean losesPings = restartsServers && !cluster.resetsConnectionsOnCrash;
-    long outageNanos = (losesPings ? MAX_PING_TIMEOUT : downtime).toNanos();
-    long settledNanos = OVERLOAD_TIME.plus(SETTLING_TIME).toNanos();
-    long drainedNanos = (long) (OVERLOAD_TIME.toNanos() * loadFactor / MIN_THROUGHPUT_RATIO);
-    // The whole backlog gets no extra time for a lost ping.
+    long settledNanos = loop.getNanoTime() + downtime.plus(SETTLING_TIME).toNanos();
     BooleanSupplier isBehind =
         () ->
-            isBelowMinimumRate(sample, startNanos + outageNanos, settledNanos)
-                || isBelowMinimumRate(sample, startNanos + downtime.toNanos(), drainedNanos);
+            loop.getNanoTime() > settledNanos
+                && sample.results.size()
+                    < MIN_THROUGHPUT_RATIO
+                        * CAPACITY_PER_SECOND
+                        * (loop.getNanoTime() - startNanos - downtime.toNanos())
+                        / 1e9;
     loop.runUntil(() -> sample.isFinished() || isBehind.getAsBoolean(), Duration.ofMinutes(5));
     String outcome =
         "%d of %d appends in %.1f s; serverCount=%d clientCount=%d downtime=%s"
@@ -95,13 +91,6 @@ final class OverloadSimulation {
                 downtime);
     loop.traceEvent(() -> outcome);
     loop.checkInvariant(sample.isFinished(), "overload: the throughput collapsed", outcome);
-  }
-
-  /** Tests the rate since {@code startNanos}, once {@code minElapsedNanos} have passed. */
-  private boolean isBelowMinimumRate(Sample sample, long startNanos, long minElapsedNanos) {
-    long elapsedNanos = loop.getNanoTime() - startNanos;
-    return elapsedNanos > minElapsedNanos
-        && sample.results.size() < MIN_THROUGHPUT_RATIO * CAPACITY_PER_SECOND * elapsedNanos / 1e9;
   }
 
   private void restartServers(Duration downtime) {

@@ -34,7 +34,6 @@ record SimulatedConnection(
   public CompletableFuture<Optional<Duration>> pingServer(Duration timeout) {
     return sendCall(
         RequestContext.NONE,
-        cluster.appliesPingTimeout ? timeout : DEADLINE,
         (server, permit) ->
             completedFuture(
                 Optional.of(Duration.ofNanos(cluster.loop.getNanoTime() - server.startNanos()))));
@@ -42,7 +41,7 @@ record SimulatedConnection(
 
   @Override
   public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
-    return sendCall(context, DEADLINE, (server, permit) -> admitRequest(server, request, permit));
+    return sendCall(context, (server, permit) -> admitRequest(server, request, permit));
   }
 
   private <R> CompletableFuture<R> admitRequest(
@@ -56,9 +55,7 @@ record SimulatedConnection(
   }
 
   private <T> CompletableFuture<T> sendCall(
-      RequestContext context,
-      Duration timeout,
-      BiFunction<Cluster.Server, Permit, CompletableFuture<T>> call) {
+      RequestContext context, BiFunction<Cluster.Server, Permit, CompletableFuture<T>> call) {
     EventLoop loop = cluster.loop;
     Cluster.Server server = cluster.servers.get(address);
     Node node = server.node();
@@ -69,7 +66,7 @@ record SimulatedConnection(
                 new ServiceException(Code.SERVER_UNAVAILABLE, "No answer from " + address));
     // The connection to a crashed process is refused at once.
     Scheduler.Cancellable deadline =
-        client.scheduleTask(node.isCrashed() ? MAX_LATENCY : timeout, failCall);
+        client.scheduleTask(node.isCrashed() ? MAX_LATENCY : DEADLINE, failCall);
     Runnable resetConnection = () -> client.scheduleTask(MAX_LATENCY, failCall);
     if (cluster.resetsConnectionsOnCrash) {
       node.crashListeners.add(resetConnection);

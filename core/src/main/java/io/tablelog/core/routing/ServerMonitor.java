@@ -62,7 +62,10 @@ final class ServerMonitor {
 
   private static final int MAX_TIMEOUT_FACTOR = 8;
 
-  /** Between two pings of a lost server, and between two retries once the budget is spent. */
+  /**
+   * Between two pings of a lost server, after an unanswered ping, and between two retries once the
+   * budget is spent.
+   */
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
 
   /**
@@ -100,7 +103,12 @@ final class ServerMonitor {
   private long lastUseNanos;
   private boolean hasAnswered;
   private boolean checkScheduled;
-  private boolean pinging;
+  private long lastPingNumber;
+
+  /** The highest number of a ping that has ended, and of one that the server has answered. */
+  private long endedPingNumber;
+
+  private long answeredPingNumber;
   private int silentCheckCount;
   private long lastPingNanos;
 
@@ -202,7 +210,7 @@ final class ServerMonitor {
 
   /** Reports changes of health to {@code watcher}. A server with watchers must not be silent. */
   synchronized void addWatcher(Consumer<ServerMonitor> watcher) {
-    if (watchers.isEmpty() && !pinging) {
+    if (watchers.isEmpty() && !isPinging()) {
       silentCheckCount = 0;
     }
     watchers.add(watcher);
@@ -316,21 +324,27 @@ final class ServerMonitor {
     sendPing();
   }
 
+  private boolean isPinging() {
+    return endedPingNumber < lastPingNumber;
+  }
+
+  /** A crash can lose a ping without any error, so the next one does not wait for its timeout. */
   private void sendPing() {
+    long pingNumber;
     synchronized (this) {
-      if (pinging) {
+      if (isPinging() && scheduler.getNanoTime() - lastPingNanos < PROBE_INTERVAL.toNanos()) {
         return;
       }
-      pinging = true;
+      pingNumber = ++lastPingNumber;
       lastPingNanos = scheduler.getNanoTime();
     }
     Futures.observeOutcome(
         Futures.callOperation(() -> connection.pingServer(choosePingTimeout())),
         uptime -> {
-          recordPingAnswer();
+          recordPingAnswer(pingNumber);
           uptime.ifPresent(this::recordUptime);
         },
-        this::recordPingFailure);
+        failure -> recordPingFailure(pingNumber, failure));
   }
 
   /** A ping that times out replaces the connection, so it outlasts any silence of a live server. */
@@ -343,8 +357,9 @@ final class ServerMonitor {
         .plus(hasAnswered ? Health.SILENT.period : FIRST_PING_TIMEOUT);
   }
 
-  private synchronized void recordPingAnswer() {
-    pinging = false;
+  private synchronized void recordPingAnswer(long pingNumber) {
+    endedPingNumber = Math.max(endedPingNumber, pingNumber);
+    answeredPingNumber = Math.max(answeredPingNumber, pingNumber);
     if (current.health() == Health.UNREACHABLE) {
       restartNanos = scheduler.getNanoTime();
       recordReturn(Health.RECOVERING);
@@ -364,14 +379,17 @@ final class ServerMonitor {
     restartCheckNanos = nowNanos;
   }
 
-  private synchronized void recordPingFailure(Throwable failure) {
+  private synchronized void recordPingFailure(long pingNumber, Throwable failure) {
+    if (pingNumber < answeredPingNumber) {
+      return;
+    }
     if (failure instanceof ServiceException known && known.getCode() == Code.SERVER_UNAVAILABLE) {
-      pinging = false;
+      endedPingNumber = Math.max(endedPingNumber, pingNumber);
       recordLoss(
           current.health() == Health.SILENT ? Health.SILENT : Health.UNREACHABLE,
           String.valueOf(failure.getMessage()));
     } else {
-      recordPingAnswer();
+      recordPingAnswer(pingNumber);
     }
   }
 

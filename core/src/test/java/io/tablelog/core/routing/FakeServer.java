@@ -27,6 +27,7 @@ import java.util.function.Supplier;
 /** A server whose state a test sets. Its answers carry {@code id} as their version. */
 final class FakeServer implements ServerConnection, TableBackend {
   final List<CommitRequest> commits = new ArrayList<>();
+  final List<CompletableFuture<Optional<Duration>>> lostPings = new ArrayList<>();
   int readCount;
   int pingCount;
   int window = RequestWindow.DEFAULT_SIZE;
@@ -64,6 +65,11 @@ final class FakeServer implements ServerConnection, TableBackend {
   @Override
   public CompletableFuture<Optional<Duration>> pingServer(Duration timeout) {
     pingCount++;
+    if (paused) {
+      CompletableFuture<Optional<Duration>> lost = new CompletableFuture<>();
+      lostPings.add(lost);
+      return lost;
+    }
     return answerAfter(
         pingLatency,
         failureCode == Code.SERVER_UNAVAILABLE ? failureCode : null,

@@ -79,6 +79,36 @@ class ServerRouterTest {
   }
 
   @Test
+  void findsARestartedServerAlthoughItsCrashHasLostAPing() {
+    servers.subList(1, 3).forEach(other -> other.failureCode = Code.SERVER_UNAVAILABLE);
+    FakeServer server = servers.get(0);
+    server.paused = true;
+    CompletableFuture<CommitResponse> lost = service.submitCommit(COMMIT);
+    scheduler.runFor(Duration.ofMillis(300));
+    server.paused = false;
+    server.startNanos = Optional.of(scheduler.getNanoTime());
+
+    assertThat(awaitResult(lost, 600).getAccepted().getVersion()).isZero();
+  }
+
+  @Test
+  void ignoresTheTimeoutOfAPingOnceALaterOneIsAnswered() {
+    FakeServer server = servers.get(0);
+    server.paused = true;
+    assertThat(commitWithin(450)).isEqualTo(1);
+    server.paused = false;
+    scheduler.runFor(Duration.ofSeconds(1));
+    int pingCount = server.pingCount;
+
+    assertThat(server.lostPings).isNotEmpty();
+    server.lostPings.forEach(
+        ping -> ping.completeExceptionally(new ServiceException(Code.SERVER_UNAVAILABLE, "late")));
+    scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(server.pingCount).isEqualTo(pingCount);
+  }
+
+  @Test
   void failsOverAtOnceAfterAConnectionError() {
     servers.get(0).failureCode = Code.SERVER_UNAVAILABLE;
     assertThat(commitWithin(65)).isEqualTo(1);
