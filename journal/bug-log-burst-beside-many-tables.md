@@ -1,31 +1,28 @@
-# A burst beside 1,000 tables leaves appends unfinished
-
-**Still open.** Two causes are fixed, but the workload does not pass.
+# A burst beside 1,000 tables left appends unfinished
 
 **Found by** model-made runs of `burst-many-tables.json` with all processes on 8 cores.
 
-**Symptom.** On 8 cores that other jobs also used, a server sent about 270 storage reads a second, with over 10,000 queued. The busy table committed almost nothing, and calls ended with their timeouts.
+**Symptom.** 80 s after the burst, a third of the appends were still waiting. For 40 s, the busy table got one log object every 4 to 16 s, while the other tables were served.
 
-**Causes.**
+**Cause.** To recognize a copy of a request, the commit loop scanned all open leases for each lease that it opened (since 33747120). The burst's 5,000 writers open their leases together,
+so one round took seconds. Meanwhile their leases became too old for new appends, and they opened further ones.
 
-1. The reads of a commit waited in one queue behind the probes of all plans.
-2. A table whose head is a minute old sends 25 reads to search for a gap. For 1,000 tables that takes over a minute at that rate, so the results expire before they arrive.
-3. Open: a server reads every log object of each table that it plans, in windows that overshoot. The plans alone saturated these cores before the burst.
-4. Open: first loads start in arrival order, so a commit's load waits for those of all earlier plans.
+**Fix.** A round builds one map from request ids to leases, at its first opening.
 
-**Fix.** `TableStore` gives a table with waiting commits a separate queue of reads, which `PriorityReads` keeps short. At most four tables search for a gap by probes at one time; the others use one listing, and probe if that fails or takes 20 s.
+**Failed attempt.** On a starved host, the storage reads had seemed to be the cause. b8dc571e therefore gave the reads of commits priority, and searched for gaps by listing. Both are undone, with their tests:
+the appends do not finish with them alone, and finish without them.
 
-| Change, each added to those above | Unfinished appends | Unfinished plans |
-|---|---|---|
-| None | 82% | 94% |
-| The listing, and priority without a limit. Nearly all tables then had priority. Other tests shared the cores. | 95% | 80% |
-| The limit of `PriorityReads` | 72% | 68% |
-| None, but a run of 330 s whose plans end at 120 s, beside a build and other tests, and mostly at a lower process priority | 93% | 31% |
+Each row is one run on 8 cores that no other job used, of a host whose other 24 cores were busy. No run had a violation.
 
-Each row is one run, on a host with a load average of 60 to 200 on 32 cores, so the rows do not prove a gain. No run reached its history check, and none showed a recovery.
+| Code | Unfinished appends of 224,000 | Slowest append (s) | Unfinished plans of 24,000 |
+|---|---|---|---|
+| With priority reads and the listing | 69,795 | over 87 | 0 |
+| The same, and the fix | 0 | 48 | 233 |
+| The fix alone | 0 | 66 | 0 |
 
-**Not run.** `plan-overload.json`, and 2,000 Iceberg loads a second.
+**Limit.** The load before the burst already saturates those cores, so the backlog takes over a minute to drain, and most cleanup passes do not finish within the run.
+A table whose head is a minute old sends 25 reads, and first loads start in arrival order. On a starved host, the reads of 1,000 tables can therefore still outlast a request's timeout.
 
-**Cost.** A delayed log read may be sent twice. Priority reads and listings each have their own permits of `ReadLimiter`.
+**Cost.** A round that opens a lease visits the open leases once.
 
-**Test.** `ReadBacklogTest`, whose `commitsWhilePlansLoadManyOtherTables` is expected to fail, and `S3FailureTest.sendsAPriorityReadWhileOtherReadsWaitForAPermit`.
+**Test.** `LeaseBurstTest`, which took 78 s without the fix and takes under 2 s with it.

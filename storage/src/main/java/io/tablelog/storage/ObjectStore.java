@@ -101,14 +101,6 @@ public interface ObjectStore extends AutoCloseable {
     return this;
   }
 
-  /**
-   * Returns a view whose reads do not wait in this process behind those of this store, or empty if
-   * the store has none. The view must not be closed.
-   */
-  default Optional<ObjectStore> findPriorityView() {
-    return Optional.empty();
-  }
-
   /** Deletes any number of keys, not atomically. Absent keys are ignored. */
   CompletableFuture<Void> deleteObjects(List<String> keys);
 

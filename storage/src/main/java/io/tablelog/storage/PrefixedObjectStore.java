@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
  * A view of one directory of another store, with keys relative to that directory. The underlying
  * store validates the keys. Closing the view does not close the underlying store.
  */
-public class PrefixedObjectStore implements ObjectStore {
+public final class PrefixedObjectStore implements ObjectStore {
   private final ObjectStore store;
   private final String directory;
 

@@ -1,6 +1,7 @@
 package io.tablelog.core.commit;
 
 import com.google.common.collect.Lists;
+import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
@@ -10,15 +11,19 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Finds the requests that opened recent leases. The state lacks those of closed leases, and all of
- * format version 1.
+ * Finds the requests that opened leases. The state lacks those of closed leases, and all of format
+ * version 1, so the recent ones come from the log.
  */
 final class RecentOpenings {
   private static final int MAX_OBJECT_COUNT = 256;
 
   private RecentOpenings() {}
 
-  /** Returns a mutable map to each request id's newest lease, from the cached end of the log. */
+  /**
+   * Returns a mutable map to each request id's newest lease in the cached end of the log, or else
+   * to an open one that no cleaner has marked. Its time grows with the open leases, so a round
+   * calls it at most once.
+   */
   static Map<Long, Long> findLeaseIds(TableState state, LogReader log) {
     Map<Long, Long> leaseIds = new HashMap<>();
     long ordinal = state.getHeader().getOpenedLeaseCount();
@@ -35,6 +40,11 @@ final class RecentOpenings {
                   : record.getOpenTypedLease().getHolder().getRequestId();
           leaseIds.putIfAbsent(requestId, LeaseIds.getId(state.getHeader(), ordinal--));
         }
+      }
+    }
+    for (Lease lease : state.getLeases().values()) {
+      if (lease.getMarkedSequence() == 0) {
+        leaseIds.putIfAbsent(lease.getHolder().getRequestId(), lease.getId());
       }
     }
     return leaseIds;

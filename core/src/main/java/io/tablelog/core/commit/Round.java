@@ -378,13 +378,8 @@ final class Round {
   }
 
   private Decision openLease(LeaseHolder holder, OpenLease requested) {
-    Optional<Lease> opened = LeaseHolders.findOpenedLease(holder, state.getLeases().values());
     Long earlierId =
-        holder.getRequestId() == 0
-            ? null
-            : leaseIdsByRequestId
-                .get()
-                .getOrDefault(holder.getRequestId(), opened.map(Lease::getId).orElse(null));
+        holder.getRequestId() == 0 ? null : leaseIdsByRequestId.get().get(holder.getRequestId());
     if (earlierId != null) {
       Lease earlier = transition.findLease(earlierId);
       if (earlier == null) {

@@ -9,6 +9,7 @@ import io.tablelog.core.service.TableNames;
 import io.tablelog.core.service.TableRequest;
 import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.PrefixedObjectStore;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EnginePool implements TableService {
   private final HedgingObjectStore store;
-  private final @Nullable PriorityReads priorityReads;
   private final EngineResources resources;
   private final Map<String, TableEngine> engines = new ConcurrentSkipListMap<>();
   private Scheduler.@Nullable Cancellable evictionTimer;
@@ -44,11 +44,6 @@ public final class EnginePool implements TableService {
       int partByteCount,
       long maxStateByteCount) {
     this.store = HedgingObjectStore.createUnordered(warehouse, scheduler);
-    this.priorityReads =
-        warehouse
-            .findPriorityView()
-            .map(view -> new PriorityReads(HedgingObjectStore.createUnordered(view, scheduler)))
-            .orElse(null);
     this.resources =
         EngineResources.createResources(
             settings,
@@ -103,7 +98,8 @@ public final class EnginePool implements TableService {
         name ->
             new TableEngine(
                 name,
-                new TableStore(store, priorityReads, name, resources.scheduler()),
+                new PrefixedObjectStore(store, name),
+                store::isPersistentlyThrottled,
                 resources));
   }
 

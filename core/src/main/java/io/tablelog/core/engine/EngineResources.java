@@ -5,12 +5,10 @@ import io.tablelog.core.log.LogCache;
 import io.tablelog.core.log.StoreProbe;
 import io.tablelog.core.part.PartCache;
 import io.tablelog.core.runtime.Scheduler;
-import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /** What the engines of one pool share. */
 record EngineResources(
-    Semaphore gapProbePermits,
     EngineSettings settings,
     Scheduler scheduler,
     PartCache partCache,
@@ -20,9 +18,6 @@ record EngineResources(
     PlanQueue scanQueue,
     StateMemory stateMemory,
     Supplier<Long> instanceId) {
-  /** The tables that may search for a gap with a window of probes at one time. */
-  static final int MAX_GAP_PROBE_COUNT = 4;
-
   /** Enough for the entries that land during a 40-minute merge at 300 commits/s. */
   private static final long MAXIMUM_LOG_CACHE_BYTE_COUNT = 1L << 30;
 
@@ -30,7 +25,6 @@ record EngineResources(
       EngineSettings settings, Scheduler scheduler, int partByteCount, StateMemory stateMemory) {
     long logByteCount = Math.min(settings.cacheByteCount() / 8, MAXIMUM_LOG_CACHE_BYTE_COUNT);
     return new EngineResources(
-        new Semaphore(MAX_GAP_PROBE_COUNT),
         settings,
         scheduler,
         new PartCache(settings.cacheByteCount() - logByteCount, partByteCount),

@@ -43,6 +43,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -59,7 +60,7 @@ public final class TableEngine implements TableBackend {
 
   private final String name;
   private final EngineResources resources;
-  private final TableStore store;
+  private final ObjectStore store;
   private final Scheduler scheduler;
   private final PartStore parts;
   private final LogReader log;
@@ -81,7 +82,8 @@ public final class TableEngine implements TableBackend {
   private volatile long lastUseNanos;
   private volatile boolean hasOpenedLease;
 
-  TableEngine(String name, TableStore store, EngineResources resources) {
+  TableEngine(
+      String name, ObjectStore store, BooleanSupplier isStoreThrottled, EngineResources resources) {
     this.name = name;
     this.store = store;
     this.resources = resources;
@@ -99,8 +101,7 @@ public final class TableEngine implements TableBackend {
             (isRetry, load) ->
                 resources
                     .stateMemory()
-                    .limitLoad(isRetry, () -> load.get().thenRun(this::reportGrowth)),
-            resources.gapProbePermits());
+                    .limitLoad(isRetry, () -> load.get().thenRun(this::reportGrowth)));
     versions =
         new VersionResolver(
             follower,
@@ -123,7 +124,7 @@ public final class TableEngine implements TableBackend {
             history,
             scheduler,
             settings.serverAddress(),
-            store::isPersistentlyThrottled,
+            isStoreThrottled,
             checkpointer::handleCreation);
     serverAddress = settings.serverAddress();
     server = !serverAddress.isEmpty();
@@ -133,11 +134,6 @@ public final class TableEngine implements TableBackend {
 
   @Override
   public CompletableFuture<CommitResponse> submitCommit(
-      CommitRequest request, RequestContext context) {
-    return store.runCommit(() -> checkStoreAndCommit(request, context));
-  }
-
-  private CompletableFuture<CommitResponse> checkStoreAndCommit(
       CommitRequest request, RequestContext context) {
     if (!request.hasStoreCheck()) {
       return decideCommit(request, context);

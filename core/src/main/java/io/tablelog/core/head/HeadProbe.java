@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +52,6 @@ public final class HeadProbe {
   private final LogFollower follower;
   private final Scheduler scheduler;
   private final FirstLoadLimiter loadLimiter;
-  private final Semaphore gapProbePermits;
   private final AtomicBoolean hasStartedLoad = new AtomicBoolean();
 
   /** The futures of the callers that each probe in flight serves, by the probe's number. */
@@ -78,20 +76,11 @@ public final class HeadProbe {
   private long objectIntervalNanos = TYPICAL_OBJECT_INTERVAL.toNanos();
 
   public HeadProbe(LogFollower follower, Scheduler scheduler) {
-    this(
-        follower, scheduler, (isRetry, load) -> load.get(), new Semaphore(MAXIMUM_IN_FLIGHT_COUNT));
+    this(follower, scheduler, (isRetry, load) -> load.get());
   }
 
-  /**
-   * Creates a probe that runs the first load of the table through {@code loadLimiter}. A later
-   * search for a gap uses a listing if it gets none of {@code gapProbePermits}.
-   */
-  public HeadProbe(
-      LogFollower follower,
-      Scheduler scheduler,
-      FirstLoadLimiter loadLimiter,
-      Semaphore gapProbePermits) {
-    this.gapProbePermits = gapProbePermits;
+  /** Creates a probe that runs the first load of the table through {@code loadLimiter}. */
+  public HeadProbe(LogFollower follower, Scheduler scheduler, FirstLoadLimiter loadLimiter) {
     this.loadLimiter = loadLimiter;
     this.follower = follower;
     this.scheduler = scheduler;
@@ -206,23 +195,13 @@ public final class HeadProbe {
           .thenCompose(unused -> follower.catchUpWithListing());
     }
     if (mayMissGap()) {
-      return follower.catchUpWithListing().thenCompose(unused -> searchBeyondGaps());
+      return follower
+          .catchUpWithListing()
+          .thenCompose(unused -> follower.catchUpBeyondGaps(LogHint.readHint(follower.getStore())));
     }
     return windowSize < MAXIMUM_WINDOW_SIZE || isConfirmedWithin(LONG_BACKLOG_PERIOD)
         ? follower.catchUp(windowSize)
         : follower.catchUpFromHint();
-  }
-
-  /**
-   * If a thousand tables each sent a window of probes, the last would wait so long that their
-   * results were already too old, and all would start again.
-   */
-  private CompletableFuture<Void> searchBeyondGaps() {
-    CompletableFuture<Long> hint = LogHint.readHint(follower.getStore());
-    return gapProbePermits.tryAcquire()
-        ? Futures.callOperation(() -> follower.catchUpBeyondGaps(hint))
-            .whenComplete((unused, failure) -> gapProbePermits.release())
-        : follower.catchUpByListing(hint);
   }
 
   /**

@@ -43,8 +43,6 @@ public final class LogFollower {
   /** A slow listing must not fail the requests that wait for a table to open. */
   private static final Duration OPENING_LISTING_TIMEOUT = Duration.ofSeconds(2);
 
-  private static final Duration GAP_LISTING_TIMEOUT = Duration.ofSeconds(20);
-
   private record PreparedState(TableState before, TableState after) {}
 
   private final ObjectStore store;
@@ -230,40 +228,6 @@ public final class LogFollower {
                   finished.complete(null);
                 });
     return foundSequence;
-  }
-
-  /**
-   * Like {@link #catchUpBeyondGaps} for a loaded table, but replaces the window of probes with one
-   * listing, unless that fails or exceeds {@link #GAP_LISTING_TIMEOUT}.
-   */
-  CompletableFuture<Void> catchUpByListing(CompletableFuture<Long> hint) {
-    CompletableFuture<Boolean> listed = new CompletableFuture<>();
-    Scheduler.Cancellable timer =
-        loader.getScheduler().scheduleTask(GAP_LISTING_TIMEOUT, () -> listed.complete(false));
-    Futures.observeOutcome(
-        LogHint.listHighestSequence(store, getState().getSequence()),
-        sequence -> {
-          listedSequence.accumulateAndGet(sequence, Math::max);
-          listed.complete(true);
-        },
-        failure -> listed.complete(false));
-    return listed.thenCompose(
-        isListed -> {
-          timer.cancelTask();
-          return isListed ? catchUpAfterListing(hint) : catchUpBeyondGaps(hint);
-        });
-  }
-
-  /** A listing may omit new objects, so only a probe confirms the head. */
-  private CompletableFuture<Void> catchUpAfterListing(CompletableFuture<Long> hint) {
-    return catchUp(1)
-        .thenCompose(unused -> catchUpWithListing())
-        .thenCompose(unused -> hint)
-        .thenCompose(
-            hinted ->
-                hinted > getState().getSequence()
-                    ? catchUpBeyondGaps(hint)
-                    : completedFuture(null));
   }
 
   /** The future never fails. A listing that outlasts it still affects {@link #isBehindListing}. */

@@ -3,7 +3,6 @@ package io.tablelog.core.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
-import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LeaseHolder;
@@ -59,19 +58,6 @@ public final class LeaseHolders {
       record.setOpenTypedLease(OpenTypedLease.newBuilder().setLease(lease).setHolder(holder));
     }
     return record.build();
-  }
-
-  /**
-   * Returns the lease that another copy of the request with {@code holder} has opened, unless a
-   * cleaner has begun to expire it.
-   */
-  public static Optional<Lease> findOpenedLease(LeaseHolder holder, Iterable<Lease> leases) {
-    return holder.getRequestId() == 0
-        ? Optional.empty()
-        : Streams.stream(leases)
-            .filter(lease -> lease.getHolder().getRequestId() == holder.getRequestId())
-            .filter(lease -> lease.getMarkedSequence() == 0)
-            .findFirst();
   }
 
   /** Returns a holder with the fingerprint of {@code token}, if there is one. */

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A store in one prefix of an S3 bucket. The service must enforce {@code If-None-Match: *}.
@@ -38,9 +37,6 @@ public final class S3ObjectStore implements ObjectStore {
 
   private final BlockingExecutor putExecutor =
       new BlockingExecutor("tablelog-s3-put", MAX_REQUEST_COUNT);
-
-  /** Shares the transport, but has its own threads. It is null in that view itself. */
-  private final @Nullable S3ObjectStore priorityView;
 
   /** A commit must not wait behind a backlog of reads or uploads. */
   private final BlockingExecutor writeExecutor =
@@ -77,33 +73,16 @@ public final class S3ObjectStore implements ObjectStore {
     this.transfers = new S3FileTransfers(transport, objects);
     this.listings = new S3Listings(transport, rootPrefix);
     this.deleter = new S3Deleter(transport);
-    this.priorityView = new S3ObjectStore(this);
-  }
-
-  private S3ObjectStore(S3ObjectStore original) {
-    this.bucket = original.bucket;
-    this.rootPrefix = original.rootPrefix;
-    this.transport = original.transport;
-    this.objects = original.objects;
-    this.transfers = original.transfers;
-    this.listings = original.listings;
-    this.deleter = original.deleter;
-    this.priorityView = null;
-  }
-
-  @Override
-  public Optional<ObjectStore> findPriorityView() {
-    return Optional.ofNullable(priorityView);
   }
 
   @Override
   public CompletableFuture<Optional<StoredObject>> getObject(String key) {
-    return submitRead(() -> objects.getObject(resolveKey(key)));
+    return readExecutor.submitOperation(() -> objects.getObject(resolveKey(key)));
   }
 
   @Override
   public CompletableFuture<byte[]> getRange(String key, long offset, int length) {
-    return submitRead(
+    return readExecutor.submitOperation(
         () -> {
           ObjectKeys.validateRange(key, offset, length);
           return objects
@@ -114,7 +93,7 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Optional<ObjectInfo>> headObject(String key) {
-    return submitRead(
+    return readExecutor.submitOperation(
         () ->
             objects
                 .headObject(resolveKey(key))
@@ -175,10 +154,7 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<ListPage> listObjects(String prefix, String startAfter) {
-    return listingExecutor.submitOperation(
-        () ->
-            ReadLimiter.runRead(
-                ReadLimiter.Kind.LISTING, () -> listings.listObjects(prefix, startAfter)));
+    return listingExecutor.submitOperation(() -> listings.listObjects(prefix, startAfter));
   }
 
   @Override
@@ -221,25 +197,13 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void close() {
-    if (priorityView != null) {
-      priorityView.closeExecutors();
-    }
-    closeExecutors();
-    deleter.close();
-    transport.close();
-  }
-
-  private void closeExecutors() {
     readExecutor.close();
     putExecutor.close();
     writeExecutor.close();
     bulkExecutor.close();
     listingExecutor.close();
-  }
-
-  private <T> CompletableFuture<T> submitRead(Supplier<T> read) {
-    return readExecutor.submitOperation(
-        priorityView == null ? () -> ReadLimiter.runRead(ReadLimiter.Kind.PRIORITY, read) : read);
+    deleter.close();
+    transport.close();
   }
 
   private String resolveKey(String key) {

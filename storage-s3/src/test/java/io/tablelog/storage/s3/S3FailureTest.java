@@ -58,7 +58,11 @@ class S3FailureTest {
 
   @Test
   void sendsFurtherReadsWhileOthersWaitForTheirResponses() throws Exception {
-    consumeUnlimitedReads();
+    ReadLimiter limiter = new ReadLimiter();
+    for (int index = 0; index < ReadLimiter.INITIAL_UNLIMITED_READ_COUNT; index++) {
+      limiter.acquirePermit();
+      limiter.releasePermit();
+    }
     int readCount = 2 + Runtime.getRuntime().availableProcessors();
     CountDownLatch arrivals = new CountDownLatch(readCount);
     S3Settings settings = createSettings(startServer(exchange -> arrivals.countDown()));
@@ -89,25 +93,6 @@ class S3FailureTest {
       assertThat(store.createIfAbsent("log", new byte[1]).get(1, TimeUnit.MINUTES))
           .isEqualTo(CreateResult.ALREADY_EXISTS);
       assertThat(uploads).noneMatch(CompletableFuture::isDone);
-    }
-  }
-
-  @Test
-  void sendsAPriorityReadWhileOtherReadsWaitForAPermit() throws Exception {
-    ObjectStore store = openStore(startServer(HttpExchange::close));
-    consumeUnlimitedReads();
-    var holders = Stream.generate(ReadLimiter::new).limit(ReadLimiter.PERMIT_COUNT).toList();
-    holders.forEach(ReadLimiter::acquirePermit);
-    try {
-      var ordinaryRead = store.getObject("key");
-      var priorityRead = store.findPriorityView().orElseThrow().getObject("key");
-
-      assertThatThrownBy(() -> priorityRead.get(1, TimeUnit.MINUTES))
-          .hasCauseInstanceOf(StorageException.class);
-      assertThat(requestCount).hasPositiveValue();
-      assertThat(ordinaryRead).isNotDone();
-    } finally {
-      holders.forEach(ReadLimiter::releasePermit);
     }
   }
 
@@ -434,14 +419,6 @@ class S3FailureTest {
         exchange.sendResponseHeaders(status, 0);
         exchange.getResponseBody().write(body.getBytes(UTF_8));
       }
-    }
-  }
-
-  private static void consumeUnlimitedReads() {
-    ReadLimiter limiter = new ReadLimiter();
-    for (int index = 0; index < ReadLimiter.INITIAL_UNLIMITED_READ_COUNT; index++) {
-      limiter.acquirePermit();
-      limiter.releasePermit();
     }
   }
 }
