@@ -3,6 +3,6 @@
 - **Found by:** A model tester.
 - **Symptom:** **Open.** Iceberg's Spark reader missed the NaN rows of an imported pyarrow file for `score > 100`.
 - **Cause:** The plan has the file, but the reader's row group filter trusts the footer's bounds, which ignore NaN.
-- **Fix:** None is possible in the export. [The comparison](../experiments/reader-defects/compare_plain_tables.py) gives the same result on Iceberg's own table without any bounds in its manifests. The reader takes the filter from the query, and the bounds from a file that Tablelog must not change. Refusing such imports would break every other reader's valid use.
+- **Fix:** None is possible for Spark's default planning from manifests. [The comparison](../experiments/reader-defects/compare_plain_tables.py) gives the same result on Iceberg's own table without any bounds in its manifests. The reader takes the filter from the query, and the bounds from a file that Tablelog must not change. Refusing such imports would break every other reader's valid use. A server plan, which is optional, could give each imported file an equivalent filter that cannot prune; that was not built.
 - **Cost:** None.
 - **Test:** `IcebergReaderTest.skipsNoImportedRowGroupWithNan`, which is expected to fail.

@@ -112,9 +112,14 @@ public final class IcebergLayout {
         NameMappingParser.toJson(new NameMapper(definition, schema).createMapping(hasImports)));
     // If the export is registered in another catalog, that one must not delete data files.
     properties.put(TableProperties.GC_ENABLED, "false");
-    // Spark's vectorized reader takes an imported file's milliseconds for microseconds.
+    // Spark's vectorized reader takes an imported file's milliseconds for microseconds, and fails
+    // on run-length encoded booleans.
     if (hasImports
-        && TypeUtil.find(schema, type -> type.typeId() == Type.TypeID.TIMESTAMP) != null) {
+        && TypeUtil.find(
+                schema,
+                type ->
+                    type.typeId() == Type.TypeID.TIMESTAMP || type.typeId() == Type.TypeID.BOOLEAN)
+            != null) {
       properties.put(TableProperties.PARQUET_VECTORIZATION_ENABLED, "false");
     }
     return properties;

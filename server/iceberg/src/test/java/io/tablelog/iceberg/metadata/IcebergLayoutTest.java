@@ -142,6 +142,16 @@ final class IcebergLayoutTest {
   }
 
   @Test
+  void disablesVectorizationForImportedBooleans() {
+    String key = TableProperties.PARQUET_VECTORIZATION_ENABLED;
+
+    assertThat(createLayout(TableDefinition.parseText("a boolean")).createProperties(true))
+        .containsEntry(key, "false");
+    assertThat(createLayout(TableDefinition.parseText("a int")).createProperties(true))
+        .doesNotContainKey(key);
+  }
+
+  @Test
   void disablesVectorizationOnlyForImportedTimestamps() {
     String key = TableProperties.PARQUET_VECTORIZATION_ENABLED;
 
