@@ -6,7 +6,7 @@ A model tester found it while testing the fix of `rows-deleted-row-evaluated`.
 
 **Cause.** Three optimizations of DuckDB cross the secure view. Column pruning pushes a member's cast into the scan. Statistics propagation evaluates `epoch_ns` on bounds that include deleted rows. A filter with `ESCAPE` is evaluated before the anti-join.
 
-**Fix.** Struct columns of files with deleted rows pass through an optimizer barrier. A scan of such files reads all members of a struct that it uses, and prunes no row groups by them.
+**Fix.** Struct columns pass through [an optimizer barrier](bug-rows-nested-struct-condition-deletes-other-rows.md).
 
 The other two cannot be excluded function by function. The error of a statement on files with deleted rows is therefore discarded. The statement runs again on a temporary table of the live rows, so DuckDB has neither the deleted values nor their bounds. That table has plain columns, so guarded casts work, and [pipes are copied first](bug-rows-query-pipe-returns-no-rows.md). A row change restarts as a whole, because the error ends the transaction that freezes its clock.
 

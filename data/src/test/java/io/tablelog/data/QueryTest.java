@@ -365,6 +365,23 @@ class QueryTest extends WarehouseTest {
   }
 
   @Test
+  void filtersByInnerStructAndPathBelowIt() throws Exception {
+    String type = "struct<tags list<string>, a struct<home struct<zip int>, work struct<zip int>>>";
+    Table table = createTable("id int, s " + type);
+    appendFile(
+        table,
+        writeParquet(
+            "rows.parquet",
+            "SELECT id, {tags: NULL::VARCHAR[], a: if(id <> 2, {home: if(id <> 1, {zip: 10 + id}, NULL), work: NULL::STRUCT(zip INT)}, NULL)} AS s FROM range(4) r(id)"));
+
+    assertThat(queryRows("SELECT id FROM t WHERE s.a IS NOT NULL AND s.a.home.zip = 10"))
+        .containsExactly(List.of(0));
+    engine.deleteRows(table, "s.a IS NULL OR s.a.home IS NULL").commitWithoutBatchId();
+    assertThat(queryRows("SELECT id, s.a.home.zip FROM t ORDER BY id"))
+        .containsExactly(List.of(0, 10), List.of(3, 13));
+  }
+
+  @Test
   void returnsMemberNamesWithSupplementaryCharacters() {
     Table table =
         createTable(

@@ -29,11 +29,16 @@ public final class Sql {
   /**
    * Returns the column at {@code index} of {@link #formatPositionalNames}. One of {@code
    * misleadingIndexes} passes through a lambda, which hides its Parquet bounds from the optimizer.
+   *
+   * <p>A struct passes through a barrier. DuckDB 2.0.0 would push the extraction of a member into
+   * the scan, where it can filter by the statistics of another member, and casts deleted rows.
    */
-  public static String formatParquetColumn(int index, Set<Integer> misleadingIndexes) {
+  public static String formatParquetColumn(
+      int index, boolean isStruct, Set<Integer> misleadingIndexes) {
+    String column = isStruct ? "__internal_barrier(c" + index + ")" : "c" + index;
     return misleadingIndexes.contains(index)
-        ? "list_transform([c" + index + "], lambda hidden: hidden)[1]"
-        : "c" + index;
+        ? "list_transform([" + column + "], lambda hidden: hidden)[1]"
+        : column;
   }
 
   public static String quoteName(String name) {

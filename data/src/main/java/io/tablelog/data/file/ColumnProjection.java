@@ -37,7 +37,10 @@ final class ColumnProjection {
         .map(
             stored -> {
               String value =
-                  Sql.formatParquetColumn(root.children().indexOf(stored), misleadingIndexes);
+                  Sql.formatParquetColumn(
+                      root.children().indexOf(stored),
+                      field.type() instanceof StructType,
+                      misleadingIndexes);
               return Sql.formatCast(projectValue(value, stored, field), field.type());
             });
   }

@@ -12,7 +12,6 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;
-import io.tablelog.core.schema.StructType;
 import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
 import io.tablelog.data.engine.Database;
@@ -211,10 +210,6 @@ public final class LocalFiles implements AutoCloseable {
     Optional<String> stored =
         new ColumnProjection(scope.definition(), layout.hasFieldIds())
             .projectColumn(layout.root(), layout.misleadingIndexes(), field);
-    if (field.type() instanceof StructType && hasDeletedRows(files)) {
-      // DuckDB pushes the cast of a struct member through a secure view, below the anti-join.
-      stored = stored.map("__internal_barrier(%s)"::formatted);
-    }
     if (partitionIndex < 0
         || (stored.isPresent()
             && files.stream()

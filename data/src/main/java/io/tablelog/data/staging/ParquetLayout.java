@@ -42,11 +42,13 @@ record ParquetLayout(Schema schema, Map<Field, Column> columns, boolean allowsOm
       Map<Field, Column> columns = new HashMap<>();
       for (String type : types.values()) {
         int position = columns.size();
+        ValueType valueType = ValueType.parseName(session, type);
         columns.put(
             schema.getFields().get(indexes[position]),
             new Column(
-                Sql.formatParquetColumn(position, misleadingIndexes),
-                ValueType.parseName(session, type)));
+                Sql.formatParquetColumn(
+                    position, valueType.name().equals(ValueType.STRUCT), misleadingIndexes),
+                valueType));
       }
       ParquetLayout layout = new ParquetLayout(schema, columns, allowsOmissions);
       // This refuses an unknown member of a struct while the file's name is at hand.
