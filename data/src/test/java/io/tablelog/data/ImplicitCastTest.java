@@ -60,6 +60,10 @@ class ImplicitCastTest extends WarehouseTest {
         seen = '2024-01-01 00:00:00.0000005'
         seen_ntz >= '2024-01-01 00:00:00.0000005'
         seen::DATE = '2024-01-01 12:00'
+        seen_ntz = '2024-01-01 00:00:00 +0200'
+        seen_ntz <= '2024-01-01 10:00:00 PM'
+        zip COLLATE NOCASE = 1234
+        struct_extract({z: zip}, 'z') = 1234
         f = 16777217
         f NOT IN (0.1, 1e3)
         wide IN (SELECT 1.005)
@@ -103,6 +107,7 @@ class ImplicitCastTest extends WarehouseTest {
         n IN (SELECT k FROM $file a WHERE k < (SELECT max(k) FROM $file b WHERE b.z <> a.z))
         n IN (SELECT min(k) FROM $file HAVING count(*) = 2)
         seen = '2024-01-01 00:00:00.000000000'
+        seen_ntz = '2024-01-01 00:00:00 +0000' AND seen_ntz = '2024-01-01 00:00:00 UTC'
         seen BETWEEN '2024-01-01' AND '2024-01-01 23:59:59.999999999'
         seen::DATE <= '2024-01-01 23:59:59' AND seen_ntz::DATE = seen
         n = 1 AND (seen::DATE = strftime(current_date, '%Y-%m-%d') OR true)

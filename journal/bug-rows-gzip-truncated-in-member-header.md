@@ -1,0 +1,8 @@
+# A gzip file that ended inside a member's header was accepted
+
+- **Found by:** A model tester's lead, and the test below showed it.
+- **Symptom:** If a member ended at a boundary of the 64 KiB buffer, a file that was cut in the next header loaded without its remaining rows.
+- **Cause:** The check looked for unread bytes, but the JDK had consumed the partial header and ignored its error.
+- **Fix:** It compares the end of the last complete member with the length of the file.
+- **Cost:** None.
+- **Test:** `StrictGzipInputStreamTest`
