@@ -10,7 +10,6 @@ import io.tablelog.parquet.format.FileRanges;
 import io.tablelog.parquet.format.ParquetFooter;
 import io.tablelog.parquet.format.StoredPage;
 import io.tablelog.parquet.store.ByteRange;
-import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -94,21 +93,5 @@ class WrittenPageTest extends WarehouseTest {
     assertThat(pages)
         .isNotEmpty()
         .allMatch(page -> page.getUncompressed_page_size() <= MAX_PAGE_BYTE_COUNT);
-  }
-
-  @Test
-  void writesWideListsInSmallPages() throws Exception {
-    Table table = createTable("id bigint, text string, texts list<string>");
-    Path source =
-        writeParquet(
-            "a.parquet",
-            "SELECT i AS id, md5(i::VARCHAR) AS text, [repeat(text, 100)] AS texts FROM range(2048) r(i)");
-    engine.overwriteRows(table, RowSource.ofFiles(List.of(source)), "true").commitWithoutBatchId();
-    List<PageHeader> pages = readPageHeaders(getDataPath(table));
-    KnownBugs.expectFailure(
-        "rows-large-pages-need-larger-heap",
-        () ->
-            assertThat(pages)
-                .allMatch(page -> page.getUncompressed_page_size() <= MAX_PAGE_BYTE_COUNT));
   }
 }

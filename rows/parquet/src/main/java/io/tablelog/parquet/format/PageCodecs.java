@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdInputStream;
 import io.airlift.compress.lz4.Lz4Decompressor;
 import io.airlift.compress.lz4.Lz4HadoopStreams;
 import io.airlift.compress.snappy.SnappyDecompressor;
@@ -68,6 +69,22 @@ public final class PageCodecs {
                       .formatted(codec));
         };
     checkArgument(actualLength == length, "a page has %s bytes, expected %s", actualLength, length);
+  }
+
+  /** Like {@link #decompressPage}. The libraries of Snappy and LZ4 decompress only whole pages. */
+  static InputStream openPage(CompressionCodec codec, byte[] input, int offset, int length)
+      throws IOException {
+    InputStream stream = new ByteArrayInputStream(input, offset, input.length - offset);
+    return switch (codec) {
+      case UNCOMPRESSED -> stream;
+      case ZSTD -> new ZstdInputStream(stream);
+      case GZIP -> new GZIPInputStream(stream);
+      default -> {
+        byte[] output = new byte[length];
+        decompressPage(codec, input, offset, output, length);
+        yield new ByteArrayInputStream(output);
+      }
+    };
   }
 
   private static int decompressZstd(byte[] input, int offset, byte[] output, int length) {

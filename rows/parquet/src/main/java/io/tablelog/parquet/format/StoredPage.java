@@ -3,8 +3,10 @@ package io.tablelog.parquet.format;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Bytes;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeaderV2;
@@ -45,27 +47,41 @@ public record StoredPage(PageHeader header, byte[] body) {
 
   /** Writes the uncompressed page to the start of {@code output}. */
   public void decompressBody(CompressionCodec codec, byte[] output) throws IOException {
-    DataPageHeaderV2 version2 = header.getData_page_header_v2();
-    // A page of version 2 starts with its levels, which are never compressed.
-    int levelsLength =
-        version2 == null
-            ? 0
-            : version2.getRepetition_levels_byte_length()
-                + version2.getDefinition_levels_byte_length();
+    int levelsLength = getLevelsLength();
     int valuesLength = header.getUncompressed_page_size() - levelsLength;
     if (valuesLength > 0) {
-      boolean isCompressed = version2 == null || version2.isIs_compressed();
-      PageCodecs.decompressPage(
-          isCompressed ? codec : CompressionCodec.UNCOMPRESSED,
-          body,
-          levelsLength,
-          output,
-          valuesLength);
+      PageCodecs.decompressPage(getValuesCodec(codec), body, levelsLength, output, valuesLength);
     }
     if (levelsLength > 0) {
       System.arraycopy(output, 0, output, levelsLength, valuesLength);
       System.arraycopy(body, 0, output, 0, levelsLength);
     }
+  }
+
+  /** Returns the uncompressed page. It is decompressed as it is read, if the codec permits that. */
+  InputStream openBody(CompressionCodec codec) throws IOException {
+    int levelsLength = getLevelsLength();
+    int valuesLength = header.getUncompressed_page_size() - levelsLength;
+    return new SequenceInputStream(
+        new ByteArrayInputStream(body, 0, levelsLength),
+        valuesLength == 0
+            ? InputStream.nullInputStream()
+            : PageCodecs.openPage(getValuesCodec(codec), body, levelsLength, valuesLength));
+  }
+
+  /** A page of version 2 starts with its levels, which are never compressed. */
+  private int getLevelsLength() {
+    DataPageHeaderV2 version2 = header.getData_page_header_v2();
+    return version2 == null
+        ? 0
+        : version2.getRepetition_levels_byte_length() + version2.getDefinition_levels_byte_length();
+  }
+
+  private CompressionCodec getValuesCodec(CompressionCodec chunkCodec) {
+    DataPageHeaderV2 version2 = header.getData_page_header_v2();
+    return version2 == null || version2.isIs_compressed()
+        ? chunkCodec
+        : CompressionCodec.UNCOMPRESSED;
   }
 
   /** Returns the number of the chunk's values, nulls included, that this page holds. */

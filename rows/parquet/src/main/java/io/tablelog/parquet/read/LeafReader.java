@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.tablelog.core.schema.Type;
 import io.tablelog.parquet.batch.ColumnVector;
 import io.tablelog.parquet.format.LeafColumn;
+import io.tablelog.parquet.format.PageSlicer;
 import io.tablelog.parquet.format.StoredPage;
 import io.tablelog.parquet.read.RowGroupPages.PageRun;
 import io.tablelog.parquet.store.RangeReader.RangeStream;
@@ -28,6 +29,7 @@ final class LeafReader {
   private ColumnMetaData chunk = new ColumnMetaData();
   private long chunkRowCount;
   private @Nullable StoredPage pendingPage;
+  private @Nullable PageSlicer slicer;
   private long unreadEntryCount;
   private int entryIndex;
 
@@ -93,7 +95,7 @@ final class LeafReader {
     int entryCount = page.getEntryCount();
     while (position >= pagePosition + entryCount) {
       pagePosition += entryCount;
-      StoredPage stored = readPage();
+      StoredPage stored = readPage(position - pagePosition);
       checkArgument(stored != null, "column '%s' ends early", column.columnName());
       entryCount = stored.getValueCount();
       if (position < pagePosition + entryCount) {
@@ -134,7 +136,7 @@ final class LeafReader {
   /** Decodes the next page after the last entry of this one, because a row may continue there. */
   private boolean loadEntry() throws IOException {
     while (entryIndex == page.getEntryCount()) {
-      StoredPage stored = readPage();
+      StoredPage stored = readPage(0);
       if (stored == null) {
         return false;
       }
@@ -147,11 +149,30 @@ final class LeafReader {
   private void startRun() {
     page.clearEntries();
     pendingPage = null;
+    slicer = null;
     entryIndex = 0;
     rowPosition = runs.element().firstPosition();
   }
 
-  private @Nullable StoredPage readPage() throws IOException {
+  /**
+   * Returns the next page, or the next slice of a large one. A page of at most {@code
+   * skippedEntryCount} entries is returned whole, because the caller will not decode it.
+   */
+  private @Nullable StoredPage readPage(int skippedEntryCount) throws IOException {
+    if (slicer == null || !slicer.hasRemaining()) {
+      slicer = null;
+      StoredPage stored = readStoredPage();
+      if (stored == null
+          || stored.getValueCount() <= skippedEntryCount
+          || !PageSlicer.isSliceable(stored, column)) {
+        return stored;
+      }
+      slicer = new PageSlicer(stored, chunk.getCodec(), column);
+    }
+    return slicer.readSlice();
+  }
+
+  private @Nullable StoredPage readStoredPage() throws IOException {
     StoredPage stored = pendingPage;
     pendingPage = null;
     if (stored == null) {

@@ -1,0 +1,63 @@
+package io.tablelog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tablelog.cli.framework.Processes;
+import io.tablelog.testing.KnownBugs;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SmallHeapTest {
+  @TempDir Path directory;
+
+  private Map<String, String> getEnvironment() {
+    return Map.of("TABLELOG_WAREHOUSE", directory.resolve("warehouse").toString());
+  }
+
+  @Test
+  void compactsImportedFileWhosePagesExceedTheHeap() throws Exception {
+    assertThat(compactLargePages("zstd")).doesNotContain("error");
+
+    CommandRunner runner = new CommandRunner(getEnvironment());
+    assertThat(runner.runText("files", "t")).doesNotContain("lake");
+    assertThat(runner.runJson("query", "SELECT count(DISTINCT c) AS n FROM t").at("/0/n").asInt())
+        .isEqualTo(40000);
+  }
+
+  @Test
+  void compactsSnappyPagesThatExceedTheHeap() throws Exception {
+    String output = compactLargePages("snappy");
+    KnownBugs.expectFailure(
+        "rows-large-pages-need-larger-heap", () -> assertThat(output).doesNotContain("-Xmx"));
+  }
+
+  /** Imports three pages of 64 MB, and returns the output of their compaction in 128 MiB. */
+  private String compactLargePages(String codec) throws Exception {
+    Path lake = Files.createDirectory(directory.resolve("lake"));
+    try (var connection = DriverManager.getConnection("jdbc:duckdb:;threads=2");
+        var statement = connection.createStatement()) {
+      statement.execute(
+          "COPY (SELECT repeat(md5(i::VARCHAR), 50) AS a, a AS b, a AS c FROM range(40000) r(i)) TO '%s/0.parquet' (COMPRESSION %s)"
+              .formatted(lake, codec));
+    }
+    CommandRunner runner = new CommandRunner(getEnvironment());
+    runner.runText("import", "t", lake.toString(), "--create");
+
+    Path log = directory.resolve("compact.log");
+    List<String> command =
+        Processes.buildJavaCommand(
+            List.of("-Xmx128m"), Processes.MAIN_CLASS, List.of("compact", "t", "--all"));
+    Process compaction =
+        Processes.createBuilder(command, getEnvironment())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    compaction.waitFor();
+    return Files.readString(log);
+  }
+}
