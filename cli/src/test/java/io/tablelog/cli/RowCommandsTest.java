@@ -165,6 +165,13 @@ class RowCommandsTest {
     assertThat(runner.runText("import", "u", lake, "--time-zone=-04:00")).contains("Already");
     assertThat(runner.runFailure(3, "import", "u", lake, "--time-zone=UTC"))
         .contains("earlier import");
+
+    runner.runText(
+        "create", "w", "--schema", "v timestamp, start timestamp", "--partition-by", "start");
+    runner.runText("import", "w", lake, "--time-zone=UTC");
+    assertThat(runner.runText("import", "w", lake)).contains("Already");
+    assertThat(runner.runFailure(3, "import", "w", lake, "--time-zone=Asia/Tokyo"))
+        .contains("earlier import");
   }
 
   @Test

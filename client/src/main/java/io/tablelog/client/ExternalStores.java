@@ -18,7 +18,8 @@ import java.util.regex.Pattern;
 
 /** Opens the stores of absolute locations on demand, one for each bucket. Thread-safe. */
 public final class ExternalStores implements AutoCloseable {
-  private static final Pattern ABSOLUTE_PATH = Pattern.compile("(/|s3://[^/]+/)(.+)");
+  private static final Pattern ABSOLUTE_PATH =
+      Pattern.compile("(/|s3://[^/]+/)(.+)", Pattern.DOTALL);
 
   private final Map<String, String> environment;
   private final Map<String, ObjectStore> storesByRoot = new ConcurrentHashMap<>();

@@ -379,6 +379,15 @@ class ImportTest extends WarehouseTest {
   }
 
   @Test
+  void resolvesLocationWithLineSeparator() {
+    // A test cannot create such a file in every locale.
+    try (FileStores stores = new FileStores(Map.of())) {
+      assertThat(stores.resolveLocation("/lake/tag=a\u2028b/0.parquet").key())
+          .endsWith("tag=a\u2028b/0.parquet");
+    }
+  }
+
+  @Test
   void resumesNoProgressOfOtherTimeZone() throws Exception {
     writeParquet("lake/z=1970-01-01 03%3A00%3A00/0.parquet", "SELECT 1 AS id");
     Table table = createTable("id int, z timestamp", "z");

@@ -8,6 +8,7 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
+import io.tablelog.parquet.store.FileStores;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -26,16 +27,16 @@ final class CreatingImportJob extends Job {
   CreatingImportJob(
       Catalog catalog,
       String tableName,
+      FileStores stores,
       ImportSource source,
-      TableDefinition definition,
       SourceInspector inspector) {
     this.catalog = catalog;
     this.tableName = tableName;
     this.source = source;
-    this.definition = definition;
+    this.definition = source.inferDefinition(stores);
     this.inspector = inspector;
     // A creation's batch id outlasts a drop, after which the same files may form a table again.
-    String writerId = source.deriveWriterId();
+    String writerId = source.deriveWriterId(stores, definition, inspector.findTimeZone());
     this.derivedBatch = BatchId.of(writerId, streamCreations(catalog, tableName, writerId).count());
     this.files = inspector.inspectNonEmptyFiles(source, definition);
   }

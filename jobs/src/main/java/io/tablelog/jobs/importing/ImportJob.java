@@ -64,8 +64,7 @@ public final class ImportJob extends TableJob {
         "Cannot import %s: it has files inside %s, the directory of the new table",
         location,
         tablePrefix);
-    return new CreatingImportJob(
-        catalog, tableName, source, source.inferDefinition(stores), inspector);
+    return new CreatingImportJob(catalog, tableName, stores, source, inspector);
   }
 
   @Override
@@ -76,21 +75,15 @@ public final class ImportJob extends TableJob {
           .orElseGet(() -> importFiles(sourceSupplier.get(), batch));
     }
     ImportSource source = sourceSupplier.get();
-    String writerId = source.deriveWriterId();
+    String writerId =
+        source.deriveWriterId(
+            stores, table.getSnapshot().getDefinition(), inspector.findTimeZone());
     return findOwnCreation(
             CreatingImportJob.streamCreations(table.getCatalog(), table.getName(), writerId))
         .orElseGet(
             () ->
                 new ImportJob(table, stores, () -> source, inspector)
-                    .commitBatch(BatchId.of(writerId + deriveTimeZoneSuffix(source), 0)));
-  }
-
-  /** A rerun that would give the files other partition values is not a duplicate. */
-  private String deriveTimeZoneSuffix(ImportSource source) {
-    return inspector
-        .findTimeZone()
-        .map(zone -> source.deriveTimeZoneSuffix(stores, table.getSnapshot().getDefinition(), zone))
-        .orElse("");
+                    .commitBatch(BatchId.of(writerId, 0)));
   }
 
   /** Returns a duplicate if one of {@code creations} created this incarnation of the table. */

@@ -34,6 +34,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -206,18 +207,24 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
         .thenApply(unused -> objects);
   }
 
-  /** Makes a rerun on the same files a duplicate. With other files, the location is refused. */
-  String deriveWriterId() {
+  /**
+   * Makes a rerun on the same files a duplicate. With other files, or a {@code timeZone} that gives
+   * them other partition values, the location is refused.
+   */
+  String deriveWriterId(FileStores stores, TableDefinition definition, Optional<ZoneId> timeZone) {
     Hasher hasher = Hashing.murmur3_128().newHasher().putString(directory, UTF_8);
     files.forEach(file -> hasher.putString("\n" + file.key(), UTF_8).putLong(file.byteCount()));
-    return "import-" + hasher.hash();
+    return "import-"
+        + hasher.hash()
+        + timeZone.map(zone -> deriveTimeZoneSuffix(stores, definition, zone)).orElse("");
   }
 
   /**
    * Returns a suffix for {@link #deriveWriterId} that identifies the partition values that {@code
    * timeZone} gives the files. It is empty if they equal those of UTC.
    */
-  String deriveTimeZoneSuffix(FileStores stores, TableDefinition definition, ZoneId timeZone) {
+  private String deriveTimeZoneSuffix(
+      FileStores stores, TableDefinition definition, ZoneId timeZone) {
     StringBuilder values = new StringBuilder();
     for (Field field : definition.getPartitionFields()) {
       if (field.type() != PrimitiveType.TIMESTAMP) {
