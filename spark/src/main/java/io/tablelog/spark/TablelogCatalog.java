@@ -88,6 +88,8 @@ public final class TablelogCatalog
 
   @Override
   public Table loadTable(Identifier identifier) throws NoSuchTableException {
+    // Some releases of Spark 4.1 do not load a write's target again if its query reads it.
+    PlanRowChanges.ensureRegistered();
     // DataFrameWriter.save loads its target without privileges.
     if (WriterApi.WRITE.isCaller("saveCommand"::equals)) {
       return new TablelogTable(qualifyName(identifier), loadHead(identifier));

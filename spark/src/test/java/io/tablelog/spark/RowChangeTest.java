@@ -1,6 +1,7 @@
 package io.tablelog.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.CommitConflictException;
@@ -564,6 +565,18 @@ class RowChangeTest extends SparkFixture {
     assignValue(functions.uuid());
     assignValue(functions.shuffle(letters).cast("string"));
     assertThat(queryRows("SELECT v FROM t WHERE id = 1")).containsAnyOf("[a, b]", "[b, a]");
+  }
+
+  @Test
+  void assignsAReorderedStructWithoutTheExtension() throws Exception {
+    String update = "UPDATE u SET s = named_struct('tags', array('b'), 'id', 2)";
+    runSql("CREATE TABLE u AS SELECT named_struct('id', 1, 'tags', array('a')) AS s", update);
+    assertThat(queryRows("SELECT s.id, s.tags[0] FROM u")).containsExactly("2,b");
+    spark = createSessionWithoutExtension();
+    SparkSession.setActiveSession(spark);
+    KnownBugs.expectFailure(
+        "spark-add-jar-refuses-reordered-struct",
+        () -> assertThatCode(() -> runSql(update)).doesNotThrowAnyException());
   }
 
   private void assignValue(Column value) {

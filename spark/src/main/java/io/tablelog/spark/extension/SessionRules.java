@@ -3,29 +3,39 @@ package io.tablelog.spark.extension;
 import io.tablelog.spark.checkpoint.StoreCheckpointFileManager;
 import io.tablelog.spark.write.HideOverwriteConditions;
 import io.tablelog.spark.write.KeepCommittedState;
+import java.util.List;
 import org.apache.spark.sql.SparkSessionExtensions;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.rules.Rule;
 
 /** Lists the rules. Unlike {@link TablelogExtensions}, it links only on a supported Spark. */
 final class SessionRules {
   private SessionRules() {}
+
+  /** Returns the stateless rules that run before Spark resolves a plan. */
+  static List<Rule<LogicalPlan>> createHintRules() {
+    return List.of(
+        new RefuseStreamTimeTravel(),
+        new CheckStatements(),
+        new ResolveWriteTargets(),
+        new SkipCommittedStatements(),
+        new EvolveSchemas());
+  }
 
   static void injectRules(SparkSessionExtensions extensions) {
     // Spark builds the parser of each session, and has no other hook for a new session.
     extensions.injectParser(
         (session, parser) -> {
           StoreCheckpointFileManager.installAsDefault(session.sparkContext().hadoopConfiguration());
-          return parser;
+          return HintRuleParser.wrapParser(session, parser);
         });
+    createHintRules().forEach(rule -> extensions.injectHintResolutionRule(session -> rule));
+    extensions.injectResolutionRule(InstallHintRules::new);
     extensions.injectPreCBORule(session -> new HideOverwriteConditions());
-    extensions.injectHintResolutionRule(session -> new RefuseStreamTimeTravel());
     extensions.injectPlannerStrategy(session -> new SkipCommittedWrites());
-    extensions.injectHintResolutionRule(session -> new CheckStatements());
     extensions.injectCheckRule(session -> CheckStatements::checkProvider);
-    extensions.injectHintResolutionRule(session -> new ResolveWriteTargets());
     // Spark 4.2 may bind the parameter of an IDENTIFIER clause after the hint rules.
     extensions.injectResolutionRule(session -> new ResolveWriteTargets());
-    extensions.injectHintResolutionRule(session -> new SkipCommittedStatements());
-    extensions.injectHintResolutionRule(session -> new EvolveSchemas());
     extensions.injectResolutionRule(session -> new AlignAssignments());
     extensions.injectPlanNormalizationRule(RefreshStaleCaches::new);
     extensions.injectPlanNormalizationRule(session -> new UnifyTableVersions());
