@@ -12,17 +12,19 @@
 rejected, because a driver can die between that file and its commit.
 
 A replay overwrote the state too, and needed only one crash: after a joined table had grown, `dropDuplicates` recorded a key that it never emitted. The sink
-therefore skips the stateful operators of a committed micro-batch if all of their files exist, and evaluates only its watermarks.
+therefore skips the stateful operators of a committed micro-batch if all of their files exist, and evaluates only its watermarks. A write in `foreachBatch` that finds the commit of its own
+micro-batch does the same, and reports those files to Spark's check that every state store has committed.
 
 **Cost.** Up to three existence checks for each state store in a replay, whose progress report has no state metrics.
 
-**Test.** `S3CheckpointTest.keepsTheStateOfACommittedMicroBatch`, `StreamRecoveryTest.keepsStateOfTheAttemptThatCommitted` and `emitsKeyThatOnlyAReplayWouldHaveJoined`.
+**Test.** `S3CheckpointTest.keepsTheStateOfACommittedMicroBatch`, `StreamRecoveryTest.keepsStateOfTheAttemptThatCommitted`, `keepsStateOfTheForeachBatchAttemptThatCommitted` and `emitsKeyThatOnlyAReplayWouldHaveJoined`.
 
 ## What remains
 
 These reasons come from reading Spark's source.
 
-- In `foreachBatch` the user's function evaluates the operators, and Spark fails a micro-batch in which a state store does not commit.
+- A function can evaluate the operators itself, before the connector sees any write. `keepsCommittedStateIfTheFunctionEvaluatesItsReplay` is expected to fail. If one of two writes
+  has committed, no state is right: the second needs the rows again, and its output can differ from the first's.
 - State checkpoint format 2 needs the ids that the tasks report, and a watermark above a stateful operator needs its output. After `ADD JAR` the rule is absent.
 - Two live drivers write the same file names before either commits, so the files, and their checksum files, can come from both.
 

@@ -73,10 +73,6 @@ final class RestoreHistory {
         commitVersion,
         head.getVersion(),
         session.getName());
-    if (commitVersion < head.getIncarnation()) {
-      // A replacement has overwritten the commit, whatever restores preceded it.
-      return completedFuture(null);
-    }
     return collectRestores(session.getService(), session.getName(), head);
   }
 

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.TableDefinition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.functions.MapFunction;
+import org.apache.flink.api.common.functions.RichMapFunction;
 import org.apache.flink.api.common.state.CheckpointListener;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.source.util.ratelimit.RateLimiterStrategy;
@@ -184,5 +188,43 @@ class RecoveryTest extends FlinkFixture {
         .hasStackTraceContaining("newer batches of this writer");
     assertThat(assertConsecutiveIds()).isEqualTo(ROW_COUNT);
     assertThat(table.getSnapshot().getVersion()).isEqualTo(2);
+  }
+
+  /** Leaves the warehouse as it is after the chained writer has uploaded to another store. */
+  private static final class UploadRemoval extends RichMapFunction<Long, Row> {
+    private static final long serialVersionUID = 1;
+    private final String warehouse;
+
+    UploadRemoval(String warehouse) {
+      this.warehouse = warehouse;
+    }
+
+    @Override
+    public Row map(Long id) {
+      return Row.of(id, 0);
+    }
+
+    @Override
+    public void close() throws IOException {
+      try (var paths = Files.walk(Path.of(warehouse))) {
+        for (Path file : paths.filter(path -> path.toString().endsWith(".parquet")).toList()) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  @Test
+  void commitsNoFileThatAWriterHasUploadedToAnotherStore() {
+    var environment = createEnvironment(Map.of("execution.runtime-mode", "BATCH"));
+    environment
+        .setParallelism(1)
+        .fromSequence(0, 1)
+        .map(new UploadRemoval(getWarehouse()), Types.ROW(Types.LONG, Types.INT))
+        .sinkTo(createSink().build())
+        .uid("sink");
+
+    assertThatThrownBy(environment::execute).hasStackTraceContaining("does not exist in");
+    assertThat(table.getSnapshot().getFileCount()).isZero();
   }
 }

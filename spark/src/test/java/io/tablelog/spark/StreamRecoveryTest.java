@@ -236,8 +236,51 @@ class StreamRecoveryTest extends StreamFixture {
     appendEachBatch(readDistinctShiftedIds(200));
     runSql("INSERT INTO input VALUES (1, 'a')");
     appendEachBatch(readDistinctShiftedIds(100));
+    assertOutput("101", "102", "103");
+  }
+
+  @Test
+  void keepsCommittedStateIfTheFunctionEvaluatesItsReplay() throws Exception {
+    appendEachBatch(readDistinctShiftedIds(100));
+    deleteFromCheckpoint("commits/0");
+    createWriter(readDistinctShiftedIds(200))
+        .foreachBatch((VoidFunction2<Dataset<Row>, Long>) (rows, epoch) -> rows.count())
+        .trigger(Trigger.AvailableNow())
+        .start()
+        .awaitTermination();
+    runSql("INSERT INTO input VALUES (1, 'a')");
+    appendEachBatch(readDistinctShiftedIds(100));
     KnownBugs.expectFailure(
         "known-k12-loser-overwrites-state-file", () -> assertOutput("101", "102", "103"));
+  }
+
+  @Test
+  void advancesWatermarkInAReplayOfForeachBatch() throws Exception {
+    Dataset<Row> windows =
+        readInput()
+            .selectExpr("id", "timestamp_seconds(id * 60) AS seen")
+            .withWatermark("seen", "1 second")
+            .groupBy(functions.expr("window(seen, '1 second')"))
+            .agg(functions.expr("sum(id) AS id"))
+            .select("id");
+    spark.conf().set("spark.sql.streaming.noDataMicroBatches.enabled", false);
+    appendEachBatch(windows);
+    deleteFromCheckpoint("commits/0");
+    spark.conf().set("spark.sql.streaming.noDataMicroBatches.enabled", true);
+    appendEachBatch(windows);
+    assertOutput("1", "2");
+  }
+
+  @Test
+  void refusesReplayThatRestoreUndidBeforeAReplacement() throws Exception {
+    copyStream(Map.of());
+    deleteFromCheckpoint("commits/0");
+    catalog.loadTable("output").restoreVersion(1);
+    runSql("REPLACE TABLE output AS SELECT *, 'a' AS tag FROM output");
+    assertThatThrownBy(() -> copyStream(Map.of()))
+        .hasMessageContaining("restore in version 3 undid");
+    runStream(readInput(), "output", "checkpoint", LOADER);
+    assertOutput("1", "2", "3");
   }
 
   /** Runs a query whose key depends on the run. */

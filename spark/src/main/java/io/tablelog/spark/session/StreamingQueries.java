@@ -9,7 +9,6 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
 import org.apache.spark.sql.execution.LogicalRDD;
-import org.apache.spark.sql.execution.streaming.operators.stateful.StateStoreWriter;
 import org.apache.spark.sql.execution.streaming.runtime.IncrementalExecution;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.execution.streaming.sources.ForeachBatchSink;
@@ -78,18 +77,6 @@ public final class StreamingQueries {
   public static StreamExecution getCurrentQuery() {
     return findCurrentQuery()
         .orElseThrow(() -> new IllegalStateException("This thread runs no active streaming query"));
-  }
-
-  /**
-   * Evaluates this thread's micro-batch if its query is stateful. A write in foreachBatch that
-   * skips its input must call this, because the next micro-batch needs the state that the input
-   * produces.
-   */
-  public static void advanceState() {
-    findCurrentQuery()
-        .map(StreamExecution::lastExecution)
-        .filter(execution -> execution.executedPlan().exists(StateStoreWriter.class::isInstance))
-        .ifPresent(execution -> execution.toRdd().count());
   }
 
   /** Returns {@code plan} and its descendants. */

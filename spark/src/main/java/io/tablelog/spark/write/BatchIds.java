@@ -68,7 +68,7 @@ public final class BatchIds {
         callInterruptibly(() -> batch.map(job::commitBatch).orElseGet(job::commitWithoutBatchId));
     if (result.duplicate()) {
       checkRetry(job, batch);
-      StreamingQueries.advanceState();
+      KeepCommittedState.advanceState();
     }
     CommitReports.storeCommit(new Committed(result.version(), result.duplicate(), result.undone()));
     return result;

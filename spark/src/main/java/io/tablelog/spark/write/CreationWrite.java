@@ -14,7 +14,6 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.spark.convert.SparkSchemas;
 import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.session.DriverResources;
-import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableFiles;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.Warehouse;
@@ -98,7 +97,7 @@ public final class CreationWrite extends PartitionedWrite implements RetryableWr
                       "Batch %s was committed to table %s, which has since been dropped; use another batch id to create it again",
                       batch,
                       name);
-                  StreamingQueries.advanceState();
+                  KeepCommittedState.advanceState();
                   CommitReports.reportCommit(name, duplicate);
                 });
   }

@@ -33,6 +33,8 @@ final class ForeachBatchRetries {
       new CheckpointFile<>("tablelog-foreach-batch", SourceIdStart.class);
   private static final Cache<StreamExecution, @Nullable SourceIdStart> STARTS =
       Caffeine.newBuilder().weakKeys().build();
+  private static final Cache<StreamExecution, Long> COMMITTED_EPOCHS =
+      Caffeine.newBuilder().weakKeys().build();
 
   private ForeachBatchRetries() {}
 
@@ -65,7 +67,16 @@ final class ForeachBatchRetries {
     if (requiresSourceId && original.isPresent() && original.get().batch().sourceId().isEmpty()) {
       throw origin.get().createReuseError(table, original.get());
     }
-    return original.map(commit -> origin.get().confirmDuplicate(table, commit, operation));
+    Optional<Committed> duplicate =
+        original.map(commit -> origin.get().confirmDuplicate(table, commit, operation));
+    duplicate.ifPresent(unused -> COMMITTED_EPOCHS.put(query.orElseThrow(), origin.get().epoch()));
+    return duplicate;
+  }
+
+  /** Returns whether a write has found a commit that the running micro-batch has made. */
+  static boolean hasOwnCommit(StreamExecution query) {
+    Long epoch = COMMITTED_EPOCHS.getIfPresent(query);
+    return epoch != null && epoch == query.getLatestExecutionContext().batchId();
   }
 
   /** Throws if {@code batch} has a commit that a running micro-batch must not take for its own. */

@@ -2,6 +2,7 @@ package io.tablelog.spark.write;
 
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.spark.convert.Seqs;
+import io.tablelog.spark.session.StreamingQueries;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,7 +16,11 @@ import org.apache.spark.sql.execution.streaming.checkpointing.CheckpointFileMana
 import org.apache.spark.sql.execution.streaming.operators.stateful.EventTimeWatermarkExec;
 import org.apache.spark.sql.execution.streaming.operators.stateful.StateStoreWriter;
 import org.apache.spark.sql.execution.streaming.operators.stateful.StatefulOperatorStateInfo;
+import org.apache.spark.sql.execution.streaming.runtime.IncrementalExecution;
+import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
+import org.apache.spark.sql.execution.streaming.state.StateStoreCoordinatorRef;
 import org.apache.spark.sql.execution.streaming.state.StateStoreId;
+import org.apache.spark.sql.execution.streaming.state.StateStoreProviderId;
 
 /**
  * Keeps the state files of the attempt that committed a micro-batch. Spark would compute them again
@@ -48,6 +53,37 @@ public final class KeepCommittedState extends ColumnarRule {
   }
 
   /**
+   * Provides the state that the next micro-batch needs. A write in foreachBatch that skips its
+   * input must call this.
+   */
+  static void advanceState() {
+    StreamExecution query = StreamingQueries.findCurrentQuery().orElse(null);
+    IncrementalExecution execution = query == null ? null : query.lastExecution();
+    if (query == null || execution == null || !isStateful(execution.executedPlan())) {
+      return;
+    }
+    SparkPlan input = execution.executedPlan();
+    if (!(ForeachBatchRetries.hasOwnCommit(query)
+        && canSkipOperators(input)
+        && hasStateFiles(input))) {
+      execution.toRdd().count();
+      return;
+    }
+    ReplayInputExec.advanceWatermarks(input);
+    // Spark fails a micro-batch of foreachBatch unless each state store has reported its version.
+    StateStoreCoordinatorRef coordinator = query.sparkSession().streams().stateStoreCoordinator();
+    Seqs.stream(input.map(node -> node))
+        .filter(StateStoreWriter.class::isInstance)
+        .flatMap(KeepCommittedState::listStores)
+        .forEach(
+            store ->
+                coordinator.reportStateStoreCommit(
+                    new StateStoreProviderId(store, query.runId()),
+                    execution.currentBatchId() + 1,
+                    store.storeName()));
+  }
+
+  /**
    * Only running the operators yields the ids of their state files, and a watermark of their
    * output.
    */
@@ -66,26 +102,25 @@ public final class KeepCommittedState extends ColumnarRule {
     return !input.exists(node -> node instanceof StateStoreWriter && !hasOperatorFiles(node));
   }
 
-  private static boolean hasOperatorFiles(SparkPlan node) {
+  private static Stream<StateStoreId> listStores(SparkPlan node) {
     var operator = (StateStoreWriter) node;
     StatefulOperatorStateInfo state = operator.getStateInfo();
     int partitionCount =
         node.requiredChildDistribution().contains(AllTuples$.MODULE$) ? 1 : state.numPartitions();
-    List<Path> directories =
-        IntStream.range(0, partitionCount)
-            .boxed()
-            .flatMap(
-                partition ->
-                    Seqs.stream(operator.stateStoreNames())
-                        .map(
-                            name ->
-                                new StateStoreId(
-                                    state.checkpointLocation(),
-                                    state.operatorId(),
-                                    partition,
-                                    name)))
-            .map(StateStoreId::storeCheckpointLocation)
-            .toList();
+    return IntStream.range(0, partitionCount)
+        .boxed()
+        .flatMap(
+            partition ->
+                Seqs.stream(operator.stateStoreNames())
+                    .map(
+                        name ->
+                            new StateStoreId(
+                                state.checkpointLocation(), state.operatorId(), partition, name)));
+  }
+
+  private static boolean hasOperatorFiles(SparkPlan node) {
+    StatefulOperatorStateInfo state = ((StateStoreWriter) node).getStateInfo();
+    List<Path> directories = listStores(node).map(StateStoreId::storeCheckpointLocation).toList();
     CheckpointFileManager files =
         CheckpointFileManager.create(
             new Path(state.checkpointLocation()), node.session().sessionState().newHadoopConf());

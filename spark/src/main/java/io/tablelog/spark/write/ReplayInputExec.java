@@ -32,10 +32,14 @@ public final class ReplayInputExec extends SparkPlan {
     if (!skipsRows.getAsBoolean()) {
       return child.execute();
     }
-    Seqs.stream(child.map(node -> node))
+    advanceWatermarks(child);
+    return sparkContext().emptyRDD(ClassTag.apply(InternalRow.class));
+  }
+
+  static void advanceWatermarks(SparkPlan input) {
+    Seqs.stream(input.map(node -> node))
         .filter(EventTimeWatermarkExec.class::isInstance)
         .forEach(watermark -> watermark.execute().count());
-    return sparkContext().emptyRDD(ClassTag.apply(InternalRow.class));
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.tablelog.spark.write;
 
 import io.tablelog.client.Table;
-import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableVersion;
 import java.util.Map;
 import java.util.Optional;
@@ -23,7 +22,7 @@ public interface RetryableWrite {
                 () -> {
                   BatchIds.takeBatchId(options);
                   SkippedBranches.checkRemainingBranches(target, duplicate);
-                  StreamingQueries.advanceState();
+                  KeepCommittedState.advanceState();
                   CommitReports.reportCommit(table.getName(), duplicate);
                 });
   }
