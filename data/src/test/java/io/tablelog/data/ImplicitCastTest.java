@@ -62,6 +62,16 @@ class ImplicitCastTest extends WarehouseTest {
         seen::DATE = '2024-01-01 12:00'
         seen_ntz = '2024-01-01 00:00:00 +0200'
         seen_ntz <= '2024-01-01 10:00:00 PM'
+        len(zips.list_filter(lambda z: z = 1234)) > 0
+        ids.list_contains('1.5')
+        n.nullif('1.4') IS NULL
+        MAP {seen::DATE: 1}['2024-01-01 10:00'] = 1
+        len(element_at(MAP {n: 1}, '1.4')) = 1
+        map_contains_value(MAP {'a': n}, '1.4')
+        len(list_filter(zips, lambda z, i: z = i)) > 0
+        list_reduce(zips, lambda a, b: if(b = 1234, a, b)) = ''
+        [n] = '[1.4]'
+        {a: MAP {'k': n}} = '{a: {k=1.4}}'
         zip COLLATE NOCASE = 1234
         struct_extract({z: zip}, 'z') = 1234
         f = 16777217
@@ -113,6 +123,9 @@ class ImplicitCastTest extends WarehouseTest {
         n = 1 AND (seen::DATE = strftime(current_date, '%Y-%m-%d') OR true)
         f IN (0.1, 100000010) AND f > 1e-3 AND f < 999999999
         wide IN (1.005, 1.01) AND wide IN (SELECT 1.010)
+        zips.list_contains('1234') AND main.list_contains(zips, '1234') AND zips['1'] = zip
+        MAP {seen::DATE: 1}['2024-01-01'] = 1 AND {a: n}['a'] = 1 AND zip[1] = '1'
+        [n] = '[1]' AND {a: zip} = '{a: 1234}' AND len(list_filter(ids, lambda x, i: i = 1)) = 1
         (n, zip) IN ((1, '1234'), (3, NULL))
         """
             .lines()

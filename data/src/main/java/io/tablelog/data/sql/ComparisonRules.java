@@ -1,17 +1,22 @@
 package io.tablelog.data.sql;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.Type;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
 import io.tablelog.data.engine.ValueType;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +28,10 @@ import java.util.function.UnaryOperator;
  *
  * @param fromClause provides the names that are in scope
  * @param addCtes puts a query into the scope of the enclosing WITH clauses
+ * @param columns the columns of the table that no other name can shadow in this scope
  */
-record ComparisonRules(Session session, String fromClause, UnaryOperator<String> addCtes) {
+record ComparisonRules(
+    Session session, String fromClause, UnaryOperator<String> addCtes, List<Field> columns) {
   /** These compare their second argument with the elements or the keys of the first. */
   private static final Set<String> SEARCH_FUNCTIONS =
       Set.of(
@@ -37,7 +44,15 @@ record ComparisonRules(Session session, String fromClause, UnaryOperator<String>
           "array_has",
           "array_position",
           "array_indexof",
-          "map_contains");
+          "map_contains",
+          "map_extract",
+          "map_extract_value",
+          "element_at");
+
+  /**
+   * Any other qualifier of a function's name is a column, as in {@code tags.list_contains('a')}.
+   */
+  private static final Set<String> FUNCTION_QUALIFIERS = Set.of("main", "system", "pg_catalog");
 
   /** These compare their two arguments, or the elements of both. */
   private static final Set<String> EQUALITY_FUNCTIONS =
@@ -53,6 +68,15 @@ record ComparisonRules(Session session, String fromClause, UnaryOperator<String>
           "@>",
           "<@");
 
+  private static final Map<Type, String> LITERAL_KINDS =
+      Map.of(
+          PrimitiveType.INT,
+          "INTEGER",
+          PrimitiveType.BIGINT,
+          "INTEGER",
+          PrimitiveType.STRING,
+          "STRING");
+
   private static final String SELECT_ONE = "SELECT 1";
 
   /** An operand before its type is known. See {@link Operand#isInclusiveUpperBound}. */
@@ -65,7 +89,7 @@ record ComparisonRules(Session session, String fromClause, UnaryOperator<String>
   static void checkExpression(Session session, Schema schema, JsonNode expression) {
     List<Field> columns = new ColumnUsage(expression).findUsedColumns(schema);
     String fromClause = columns.isEmpty() ? "" : "FROM (" + Sql.selectNoRows(columns) + ")";
-    new ComparisonRules(session, fromClause, query -> query).checkTree(expression);
+    new ComparisonRules(session, fromClause, query -> query, columns).checkTree(expression);
   }
 
   private void checkTree(JsonNode node) {
@@ -73,11 +97,12 @@ record ComparisonRules(Session session, String fromClause, UnaryOperator<String>
       node.forEach(enterQuery(node)::checkTree);
       return;
     }
+    String function = Ascii.toLowerCase(node.path("function_name").asText());
     List<JsonNode> arguments = listArguments(node);
     if (arguments.size() > 1
         && arguments.get(1).path("syntax_type").asText().equals("LAMBDA_KEYWORD")) {
       for (int index = 0; index < arguments.size(); index++) {
-        (index == 1 ? enterLambda(arguments.get(0), arguments.get(1)) : this)
+        (index == 1 ? enterLambda(function, arguments.get(0), arguments.get(1)) : this)
             .checkTree(arguments.get(index));
       }
       return;
@@ -86,8 +111,10 @@ record ComparisonRules(Session session, String fromClause, UnaryOperator<String>
       checkSubquery(node);
     } else if (node.path("type").asText().startsWith("COMPARE_")) {
       checkExpressions(listCompared(node), isOrdering(node.path("type")), /* areElements= */ false);
-    } else if (arguments.size() == 2) {
-      checkFunction(Ascii.toLowerCase(node.path("function_name").asText()), arguments);
+    } else if (node.path("type").asText().equals("ARRAY_EXTRACT")) {
+      checkSearch(node.at("/children/0"), Set.of("key"), node.at("/children/1"));
+    } else if (arguments.size() >= 2) {
+      checkFunction(function, arguments);
     }
     node.forEach(this::checkTree);
   }
@@ -105,23 +132,30 @@ record ComparisonRules(Session session, String fromClause, UnaryOperator<String>
         SqlParser.formatQuery(session, select).substring(SELECT_ONE.length()),
         withClause.isEmpty()
             ? addCtes
-            : inner -> addCtes.apply(withClause + " FROM (" + inner + ")"));
+            : inner -> addCtes.apply(withClause + " FROM (" + inner + ")"),
+        List.of());
   }
 
-  /** The first parameter is an element of {@code list}. The others get no type. */
-  private ComparisonRules enterLambda(JsonNode list, JsonNode lambda) {
-    List<String> columns = new ArrayList<>();
+  /** The parameters are an element of {@code list}, or two in a reduction, and then an index. */
+  private ComparisonRules enterLambda(String function, JsonNode list, JsonNode lambda) {
+    int elementCount = function.endsWith("reduce") ? 2 : 1;
+    List<String> selectList = new ArrayList<>();
     for (JsonNode names : lambda.path("lhs").findValues("column_names")) {
-      columns.add(
-          (columns.isEmpty() ? "unnest(" + formatNodes(List.of(list)) + ")" : "NULL")
+      selectList.add(
+          (selectList.size() < elementCount
+                  ? "unnest(" + formatNodes(List.of(list)) + ")"
+                  : "1::BIGINT")
               + " AS "
               + Sql.quoteName(names.path(0).asText()));
     }
     if (!fromClause.isBlank()) {
-      columns.add("*");
+      selectList.add("*");
     }
     return new ComparisonRules(
-        session, "FROM (SELECT %s %s)".formatted(String.join(", ", columns), fromClause), addCtes);
+        session,
+        "FROM (SELECT %s %s)".formatted(String.join(", ", selectList), fromClause),
+        addCtes,
+        List.of());
   }
 
   private static boolean isOrdering(JsonNode comparison) {
@@ -151,6 +185,9 @@ record ComparisonRules(Session session, String fromClause, UnaryOperator<String>
 
   private void checkExpressions(
       List<Expression> expressions, boolean isOrdering, boolean areElements) {
+    if (needsNoCast(expressions)) {
+      return;
+    }
     if (!expressions.stream().allMatch(expression -> isRow(expression.node()))) {
       new OperandCasts(session, isOrdering, areElements).checkOperands(bindOperands(expressions));
       return;
@@ -168,18 +205,51 @@ record ComparisonRules(Session session, String fromClause, UnaryOperator<String>
     }
   }
 
-  private void checkFunction(String name, List<JsonNode> arguments) {
-    List<Operand> operands = new ArrayList<>();
-    if (EQUALITY_FUNCTIONS.contains(name)) {
-      operands.addAll(bindOperands(wrapNodes(arguments)));
-    } else if (SEARCH_FUNCTIONS.contains(name)) {
-      for (Operand collection : bindOperands(wrapNodes(arguments.subList(0, 1)))) {
-        collection.listChildren().values().stream().limit(1).forEach(operands::add);
-      }
-      operands.addAll(bindOperands(wrapNodes(arguments.subList(1, 2))));
+  /** Spares a generated condition with thousands of terms the statements that find their types. */
+  private boolean needsNoCast(List<Expression> expressions) {
+    Set<String> kinds = new HashSet<>();
+    for (Expression expression : expressions) {
+      JsonNode names = expression.node().path("column_names");
+      kinds.add(
+          columns.stream()
+              .filter(column -> names.size() == 1 && column.name().equals(names.get(0).asText()))
+              .map(column -> LITERAL_KINDS.getOrDefault(column.type(), ""))
+              .findFirst()
+              .orElseGet(() -> getLiteralKind(expression.node())));
     }
-    new OperandCasts(session, /* isOrdering= */ false, /* unifiesTypes= */ true)
-        .checkOperands(operands);
+    return kinds.size() == 1 && LITERAL_KINDS.containsValue(kinds.iterator().next());
+  }
+
+  /** DuckDB may read a longer integer as a double. */
+  private static String getLiteralKind(JsonNode node) {
+    String kind = node.at("/literal/kind").asText();
+    return kind.equals("INTEGER") && node.at("/literal/text").asText().length() > 20 ? "" : kind;
+  }
+
+  private void checkFunction(String name, List<JsonNode> arguments) {
+    if (EQUALITY_FUNCTIONS.contains(name)) {
+      checkExpressions(wrapNodes(arguments), /* isOrdering= */ false, /* areElements= */ true);
+    } else if (SEARCH_FUNCTIONS.contains(name) || name.equals("map_contains_entry")) {
+      checkSearch(arguments.get(0), Set.of("element", "key"), arguments.get(1));
+    }
+    if (name.equals("map_contains_value") || name.equals("map_contains_entry")) {
+      checkSearch(arguments.get(0), Set.of("value"), arguments.get(arguments.size() - 1));
+    }
+  }
+
+  /** Compares {@code value} with the child of a list or map that has one of {@code childNames}. */
+  private void checkSearch(JsonNode collection, Set<String> childNames, JsonNode value) {
+    List<Operand> operands = new ArrayList<>();
+    for (Operand parent : bindOperands(wrapNodes(List.of(collection)))) {
+      if (!parent.getTypeName().equals(ValueType.STRUCT)) {
+        operands.addAll(Maps.filterKeys(parent.listChildren(), childNames::contains).values());
+      }
+    }
+    if (!operands.isEmpty()) {
+      operands.addAll(bindOperands(wrapNodes(List.of(value))));
+      new OperandCasts(session, /* isOrdering= */ false, /* unifiesTypes= */ true)
+          .checkOperands(operands);
+    }
   }
 
   private void checkSubquery(JsonNode node) {
@@ -257,10 +327,21 @@ record ComparisonRules(Session session, String fromClause, UnaryOperator<String>
   }
 
   private static List<JsonNode> listArguments(JsonNode node) {
-    return node.path("arguments")
-        .valueStream()
-        .map(argument -> argument.path("expression"))
-        .toList();
+    List<JsonNode> arguments = new ArrayList<>();
+    List<JsonNode> path = node.at("/qualified_name/path").valueStream().toList();
+    if (node.has("function_name")
+        && path.size() > 1
+        && !FUNCTION_QUALIFIERS.contains(Ascii.toLowerCase(path.get(path.size() - 2).asText()))) {
+      ObjectNode column =
+          JsonNodeFactory.instance
+              .objectNode()
+              .put("class", "COLUMN_REF")
+              .put("type", "COLUMN_REF");
+      column.putArray("column_names").addAll(path.subList(0, path.size() - 1));
+      arguments.add(column);
+    }
+    node.path("arguments").forEach(argument -> arguments.add(argument.path("expression")));
+    return arguments;
   }
 
   private String formatNodes(List<JsonNode> nodes) {

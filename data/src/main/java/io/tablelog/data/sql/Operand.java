@@ -1,5 +1,7 @@
 package io.tablelog.data.sql;
 
+import com.google.common.collect.Maps;
+import io.tablelog.data.engine.Sql;
 import io.tablelog.data.engine.ValueType;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -19,12 +21,40 @@ record Operand(
     @Nullable String values,
     boolean hasSubquery,
     boolean isInclusiveUpperBound) {
+  private static final ValueType TEXT = new ValueType("VARCHAR", Map.of());
+
   boolean dependsOnRow() {
     return values == null;
   }
 
   String getTypeName() {
     return type.name();
+  }
+
+  /** Returns this string as DuckDB splits it for the nested {@code shape}, into more strings. */
+  Operand splitText(ValueType shape) {
+    String split =
+        values == null
+            ? null
+            : "SELECT TRY_CAST(v AS %s) AS v FROM (%s)".formatted(formatTextType(shape), values);
+    return new Operand(
+        description,
+        new ValueType(shape.name(), Maps.transformValues(shape.children(), child -> TEXT)),
+        split,
+        hasSubquery,
+        false);
+  }
+
+  private static String formatTextType(ValueType shape) {
+    return switch (shape.name()) {
+      case ValueType.LIST -> "VARCHAR[]";
+      case ValueType.MAP -> "MAP(VARCHAR, VARCHAR)";
+      default ->
+          "STRUCT(%s)"
+              .formatted(
+                  Sql.joinItems(
+                      shape.children().keySet(), name -> Sql.quoteName(name) + " VARCHAR"));
+    };
   }
 
   /** Returns the members of a struct, the elements of a list, or a map's keys and values. */

@@ -8,6 +8,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
+import io.tablelog.data.engine.ValueType;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -42,8 +43,13 @@ record OperandCasts(Session session, boolean isOrdering, boolean unifiesTypes) {
     if (subjects.isEmpty() || operands.stream().map(Operand::type).distinct().count() == 1) {
       return;
     }
-    if (operands.stream().anyMatch(operand -> !operand.type().children().isEmpty())) {
-      checkChildren(operands);
+    Optional<ValueType> shape =
+        operands.stream().map(Operand::type).filter(type -> !type.children().isEmpty()).findFirst();
+    if (shape.isPresent()) {
+      checkChildren(
+          operands.stream()
+              .map(operand -> isText(operand) ? operand.splitText(shape.get()) : operand)
+              .toList());
       return;
     }
     for (Operand subject : subjects) {
