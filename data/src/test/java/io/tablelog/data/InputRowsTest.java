@@ -279,6 +279,18 @@ class InputRowsTest extends WarehouseTest {
   }
 
   @Test
+  void acceptsTsvThatQuotesByCharacter() throws IOException {
+    Table table = createTable("id int, city string");
+    String lines = "id\tcity\n1\t\"New York\"\n2\tOslo\n3\t\"Malmö\"\n4\t\"L'Aquila\"\n5\t\"NA\"\n";
+    assertThatThrownBy(() -> appendFile(table, writeFile("a.tsv", lines + "6\tSan Jose\n")))
+        .hasMessageContainingAll("line 2", "ambiguous");
+
+    appendFile(table, writeFile("b.tsv", lines));
+    assertThat(readTable())
+        .containsExactly("1|New York", "2|Oslo", "3|Malmö", "4|L'Aquila", "5|NA");
+  }
+
+  @Test
   void reportsSkippedRowsOfEmptyFields() throws IOException {
     Table table = createTable("id int, tag string");
     PrintStream original = System.err;

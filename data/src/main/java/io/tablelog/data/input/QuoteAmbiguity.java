@@ -2,13 +2,12 @@ package io.tablelog.data.input;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import io.tablelog.data.input.CsvDialect.CsvRecord;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Detects a file that is valid both with quoting and without, and has other rows in each reading.
@@ -16,15 +15,9 @@ import java.util.Set;
  * rows between them, or vanish from the ends of a value.
  *
  * <p>Quotes within one line are taken for quoting if a writer that quotes could have made the file.
- * Such a writer quotes every value that has a quote, and either all or none of a column's values
- * that need no quotes.
  */
 final class QuoteAmbiguity {
   private static final Set<String> DUMP_DELIMITERS = Set.of("\t", "|");
-
-  /** The characters for which some writer quotes a value. */
-  private static final CharMatcher SPECIAL_CHARACTERS =
-      CharMatcher.anyOf(",;|\t\r\n\"\\#").precomputed();
 
   private final CsvHeader header;
   private final String nullText;
@@ -36,17 +29,12 @@ final class QuoteAmbiguity {
   /** The first line that has a quoted field, or 0. */
   private long quotedLineNumber;
 
-  private boolean hasQuoteInUnquotedField;
-
-  /** For each column, the first line on which its value has quotes that it does not need, or 0. */
-  private final long[] needlessQuoteLineNumbers;
-
-  private final BitSet columnsWithUnquotedValue = new BitSet();
+  private final List<ColumnQuoting> columns;
 
   QuoteAmbiguity(CsvHeader header, String nullText) {
     this.header = header;
     this.nullText = nullText;
-    this.needlessQuoteLineNumbers = new long[header.names().size()];
+    this.columns = Stream.generate(ColumnQuoting::new).limit(header.names().size()).toList();
     this.mayBeUnquoted =
         DUMP_DELIMITERS.contains(header.dialect().delimiter())
             && header.names().size() > 1
@@ -78,19 +66,16 @@ final class QuoteAmbiguity {
   }
 
   private void addFields(CsvRecord record) {
-    int fieldCount = Math.min(record.fields().size(), needlessQuoteLineNumbers.length);
+    int fieldCount = Math.min(record.fields().size(), columns.size());
     for (int index = 0; index < fieldCount; index++) {
       String field = record.fields().get(index);
       if (field == null || field.isEmpty() || field.equals(nullText)) {
         continue;
       }
-      if (!record.quotedIndexes().get(index)) {
-        columnsWithUnquotedValue.set(index);
-        hasQuoteInUnquotedField |= field.indexOf('"') >= 0;
-      } else if (needlessQuoteLineNumbers[index] == 0
-          && SPECIAL_CHARACTERS.matchesNoneOf(field)
-          && field.equals(field.strip())) {
-        needlessQuoteLineNumbers[index] = record.lineNumber();
+      if (record.quotedIndexes().get(index)) {
+        columns.get(index).addQuotedValue(field, record.lineNumber());
+      } else {
+        columns.get(index).addUnquotedValue(field);
       }
     }
   }
@@ -102,11 +87,13 @@ final class QuoteAmbiguity {
         "line %s: the quotes are ambiguous, because each line of the quoted field is also a complete row. If they enclose one field, quote a name in the header. If they are part of the values, double them and quote those values",
         joinedLineNumber);
     long lineNumber =
-        columnsWithUnquotedValue.stream()
-            .mapToLong(index -> needlessQuoteLineNumbers[index])
-            .filter(number -> number > 0)
+        columns.stream()
+            .flatMapToLong(ColumnQuoting::streamUnexplainedLineNumbers)
             .min()
-            .orElse(hasQuoteInUnquotedField ? quotedLineNumber : 0);
+            .orElse(
+                columns.stream().anyMatch(ColumnQuoting::hasQuoteInUnquotedValue)
+                    ? quotedLineNumber
+                    : 0);
     checkArgument(
         !mayBeUnquoted || lineNumber == 0,
         "line %s: the quotes are ambiguous, because the file leaves similar values unquoted. If they enclose the field, quote a name in the header. If they are part of the value, double them and quote that value",
