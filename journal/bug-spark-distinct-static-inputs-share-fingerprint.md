@@ -10,6 +10,6 @@
 list, JDBC host or set of files may be the input of a second query, or the same query's input on a later day, and then its rows would double. The first fix described
 lists by their rows, JDBC inputs by their tables and RDDs by their paths. It took a changed list for another query, and is deleted.
 
-**Cost.** The second of two such streams needs a `writer-id`, or a constant column.
+**Cost.** The second of two such streams needs a `writer-id`.
 
 **Test.** `StreamWriterIdTest.requiresWriterIdForAnotherStaticInputOfTheSameSource`.

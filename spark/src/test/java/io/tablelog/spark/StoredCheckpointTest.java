@@ -219,6 +219,7 @@ class StoredCheckpointTest extends SparkFixture {
   }
 
   private Dataset<Row> readShiftedIds() {
-    return spark.readStream().table("input").selectExpr("id + 10 AS id", "'shifted' AS p");
+    runSql("CREATE TABLE IF NOT EXISTS shifted AS SELECT id + 10 AS id, p FROM input");
+    return spark.readStream().table("shifted");
   }
 }

@@ -248,6 +248,30 @@ class StreamWriterIdTest extends StreamFixture {
   }
 
   @Test
+  void refusesNewCheckpointAfterAConstantColumnWasAddedOrRemoved() throws Exception {
+    List<Dataset<Row>> queries =
+        List.of(readInput().select("id"), readInput().selectExpr("id", "'a' AS p"));
+    for (int index = 0; index < 2; index++) {
+      runSql("TRUNCATE TABLE output");
+      runStream(queries.get(index), "output", "first" + index, Map.of());
+      Dataset<Row> edited = queries.get(1 - index);
+      String checkpoint = "second" + index;
+      assertThatThrownBy(() -> runStream(edited, "output", checkpoint, Map.of()))
+          .hasMessageContaining(RERUN_ERROR);
+    }
+  }
+
+  @Test
+  void refusesNewCheckpointAfterAUnionGainedABranchWithAnotherConstant() throws Exception {
+    runSql("CREATE TABLE other AS SELECT 5L AS id");
+    Dataset<Row> first = readInput().selectExpr("id", "'a' AS p");
+    Dataset<Row> second = spark.readStream().table("other").selectExpr("id", "'b' AS p");
+    runStream(first, "output", "first", Map.of());
+    assertThatThrownBy(() -> runStream(first.union(second), "output", "second", Map.of()))
+        .hasMessageContaining(RERUN_ERROR);
+  }
+
+  @Test
   void refusesNewCheckpointAfterRestoreToRowsOfEarlierCheckpoint() throws Exception {
     copyInput("first");
     runSql("TRUNCATE TABLE output");

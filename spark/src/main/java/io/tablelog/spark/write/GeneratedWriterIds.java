@@ -7,6 +7,7 @@ import io.tablelog.client.BatchReusedException;
 import io.tablelog.client.CommittedBatch;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
+import io.tablelog.spark.write.QueryFingerprints.Fingerprint;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -23,6 +24,8 @@ import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
  * takes the next generation of that id.
  */
 final class GeneratedWriterIds {
+  private static final String PREFIX = "spark-";
+
   private GeneratedWriterIds() {}
 
   /**
@@ -31,16 +34,18 @@ final class GeneratedWriterIds {
    * @throws IllegalStateException if the table may have rows of an earlier generation
    */
   static WriterChange chooseWriter(StreamExecution query, Table table, MicroBatch batch) {
-    List<String> fingerprints = QueryFingerprints.computeFingerprints(query);
+    List<Fingerprint> fingerprints = QueryFingerprints.computeFingerprints(query);
     if (fingerprints.isEmpty()) {
       return new WriterChange(batch.getDefaultWriterId(), List.of());
     }
     List<CommittedBatch> firstBatches = new ArrayList<>();
     List<SinkWriter> nextGenerations = new ArrayList<>();
-    for (String fingerprint : fingerprints) {
-      List<CommittedBatch> generations = listFirstBatches(table, fingerprint);
+    for (Fingerprint fingerprint : fingerprints) {
+      List<CommittedBatch> generations = listFirstBatches(table, fingerprint.formatText());
       firstBatches.addAll(generations);
-      SinkCheckpoint next = new SinkCheckpoint(formatWriterId(fingerprint, generations.size()), 0);
+      firstBatches.addAll(listFirstBatchesWithOtherColumns(table, fingerprint));
+      SinkCheckpoint next =
+          new SinkCheckpoint(formatWriterId(fingerprint.formatText(), generations.size()), 0);
       nextGenerations.add(new SinkWriter(table, next, Optional.empty()));
     }
     SecondReleaseFingerprints.computeFingerprint(query)
@@ -74,7 +79,8 @@ final class GeneratedWriterIds {
    */
   static void storeFingerprints(
       StreamExecution query, Table table, MicroBatch batch, SinkCheckpoint start) {
-    for (String fingerprint : QueryFingerprints.computeFingerprints(query)) {
+    for (Fingerprint parts : QueryFingerprints.computeFingerprints(query)) {
+      String fingerprint = parts.formatText();
       int generation = 0;
       while (!start.writerId().contains(fingerprint)
           && !claimGeneration(
@@ -151,7 +157,16 @@ final class GeneratedWriterIds {
         .toList();
   }
 
+  /** Another set of constant columns can be the result of an edit. */
+  private static List<CommittedBatch> listFirstBatchesWithOtherColumns(
+      Table table, Fingerprint fingerprint) {
+    return table.listWriterIds(PREFIX + fingerprint.formatSourcePrefix()).stream()
+        .filter(writerId -> !writerId.startsWith(PREFIX + fingerprint.formatColumnPrefix()))
+        .flatMap(writerId -> table.findBatch(BatchId.of(writerId, 0)).stream())
+        .toList();
+  }
+
   private static String formatWriterId(String fingerprint, int generation) {
-    return "spark-" + fingerprint + "-" + generation;
+    return PREFIX + fingerprint + "-" + generation;
   }
 }
