@@ -5,4 +5,4 @@
 - **Cause:** The files had a field id that the transaction had only assigned provisionally.
 - **Fix:** When schema changes are replaced while files may exist, the commit requires their added and widened fields under the same ids.
 - **Cost:** Such a transaction is refused even if it has written its files again.
-- **Test:** `DefinitionCheckTest.refusesFilesWhoseNewFieldIdAnotherAlterHasTaken`, `refusesFilesWhoseWideningWasWithdrawn` and `commitsFilesWhoseNewFieldKeepsItsId`.
+- **Test:** `DefinitionCheckTest.refusesFilesWhoseNewFieldIdAnotherAlterHasTaken`, `refusesFilesWhoseSchemaChangeWasWithdrawn` and `commitsFilesWhoseNewFieldKeepsItsId`.

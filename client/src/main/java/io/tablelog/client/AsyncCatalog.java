@@ -259,6 +259,12 @@ public final class AsyncCatalog {
     }
     String warehouseLocation = resolveLocalPath(warehouse.getLocation(""));
     String root = warehouseLocation.endsWith("/") ? warehouseLocation : warehouseLocation + "/";
+    if (!ExternalStores.isAbsolute(location + "/file") && !location.startsWith(root)) {
+      return CompletableFuture.failedFuture(
+          new IllegalArgumentException(
+              "Cannot import %s: expected an absolute path, or a URI with the scheme s3://, s3a:// or file:"
+                  .formatted(location)));
+    }
     List<String> directories =
         files.stream()
             .map(file -> resolveLocalPath(file.getPath()))

@@ -443,12 +443,7 @@ public final class AsyncTransaction {
       if (!redundantChanges.isEmpty()) {
         checks.add(DefinitionChecks.requireNoEffect(redundantChanges));
       }
-      if (!reads.isEmpty()) {
-        checks.add(
-            DefinitionChecks.rejectWidenedFloats(
-                snapshot.getDefinition().getSchema(),
-                new BoundPredicate.Or(List.copyOf(reads)).getFieldIds()));
-      }
+      checks.add(createWideningCheck());
       TableDefinition altered = alteration == null ? null : getDefinition();
       if (commit.hasAddedFiles()) {
         replacedAlterationChecks.forEach(
@@ -466,6 +461,14 @@ public final class AsyncTransaction {
       }
       return DefinitionChecks.combineChecks(checks);
     }
+  }
+
+  private DefinitionCheck createWideningCheck() {
+    return reads.isEmpty()
+        ? DefinitionCheck.NONE
+        : DefinitionChecks.rejectWidenedFloats(
+            snapshot.getDefinition().getSchema(),
+            new BoundPredicate.Or(List.copyOf(reads)).getFieldIds());
   }
 
   private CommitRequest.Builder createRequest() {
@@ -521,6 +524,10 @@ public final class AsyncTransaction {
   private CompletableFuture<List<Change>> advanceTo(Snapshot head, ChangesResponse knownEntries) {
     synchronized (commit) {
       commit.checkModifiable();
+      if (createWideningCheck().findConflict(head.getDefinition()).isPresent()) {
+        // The recorded literals were rounded to floats, so they no longer bound what was read.
+        reads.add(BoundPredicate.ALWAYS_TRUE);
+      }
       long readVersion = snapshot.getVersion();
       int readCount = reads.size();
       BoundPredicate readSet = BoundPredicate.or(reads);

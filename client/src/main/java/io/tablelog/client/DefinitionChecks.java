@@ -7,6 +7,7 @@ import io.tablelog.core.schema.SchemaChange;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The definition checks that the client adds by itself. */
 final class DefinitionChecks {
@@ -34,18 +35,23 @@ final class DefinitionChecks {
   }
 
   /**
-   * Accepts only a definition that has the additions and widenings from {@code base} to {@code
-   * written}, under the same field ids. Any other change may have taken an id that was not
-   * committed.
+   * Accepts only a definition that has the additions, widenings and relaxed requirements from
+   * {@code base} to {@code written}, under the same field ids. Any other change may have taken an
+   * id that was not committed.
    */
   static DefinitionCheck requireChangedFields(Schema base, Schema written) {
     return current ->
-        written.getFieldsById().values().stream()
-            .filter(field -> !keepsChange(field, base, written, current.getSchema()))
+        Stream.concat(
+                written.getFieldsById().values().stream()
+                    .filter(field -> !keepsChange(field, base, written, current.getSchema())),
+                base.getFieldsById().values().stream()
+                    .filter(
+                        field ->
+                            isRequired(current.getSchema(), field) && !isRequired(written, field)))
             .findFirst()
             .map(
                 field ->
-                    "Files may have field '%s' as fieldId=%d with type=%s, from schema changes that were replaced; write the rows in a new transaction"
+                    "Files may follow schema changes that were replaced, for field '%s' with fieldId=%d and type=%s; write the rows in a new transaction"
                         .formatted(field.name(), field.id(), field.type()));
   }
 
@@ -75,6 +81,7 @@ final class DefinitionChecks {
       return hasType(base, field) || hasType(current, field);
     }
     return hasType(current, field)
+        && (!field.nullable() || !isRequired(current, field))
         && current.getField(field.id()).name().equals(field.name())
         && current.getParentId(field.id()) == written.getParentId(field.id());
   }
@@ -85,9 +92,13 @@ final class DefinitionChecks {
         .findField(field.id())
         .filter(
             same ->
-                field.type() instanceof PrimitiveType
-                    ? same.type() == field.type()
+                !field.type().isNested()
+                    ? same.type().equals(field.type())
                     : same.type().getClass() == field.type().getClass())
         .isPresent();
+  }
+
+  private static boolean isRequired(Schema schema, Field field) {
+    return schema.findField(field.id()).filter(same -> !same.nullable()).isPresent();
   }
 }

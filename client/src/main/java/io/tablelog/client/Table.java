@@ -305,7 +305,8 @@ public final class Table {
   /**
    * Adds existing files in place. Cleanup never deletes them.
    *
-   * @param location the absolute directory or URI that contains the files, outside any table
+   * @param location the absolute directory, or the S3 or file URI, that contains the files, outside
+   *     any table
    * @param files with absolute locations as paths
    * @throws FilesAlreadyAddedException if {@code location} overlaps an earlier import
    */

@@ -134,6 +134,16 @@ class CatalogTest extends DirectModeFixture {
         .containsExactly("s3://bucket/lake/a.parquet");
   }
 
+  @Test
+  void refusesAnImportUnderASchemeThatNoReaderOpens() {
+    for (String location : List.of("s3n://bucket/lake", "S3://bucket/lake", "hdfs://host/lake")) {
+      assertThatThrownBy(() -> importDirectory(table, location))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContaining("s3://");
+    }
+    assertThat(listFiles(table)).isEmpty();
+  }
+
   private static void importDirectory(Table target, String location) {
     target.importFiles(location, List.of(createFile(location + "/a.parquet", "a")));
   }

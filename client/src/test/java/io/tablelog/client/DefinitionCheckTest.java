@@ -9,9 +9,9 @@ import static io.tablelog.client.TestFiles.listFiles;
 import static io.tablelog.core.schema.PrimitiveType.BIGINT;
 import static io.tablelog.core.schema.PrimitiveType.DOUBLE;
 import static io.tablelog.core.schema.PrimitiveType.FLOAT;
-import static io.tablelog.core.schema.PrimitiveType.INT;
 import static io.tablelog.core.schema.SchemaChange.addColumn;
 import static io.tablelog.core.schema.SchemaChange.dropColumn;
+import static io.tablelog.core.schema.SchemaChange.makeNullable;
 import static io.tablelog.core.schema.SchemaChange.renameColumn;
 import static io.tablelog.core.schema.SchemaChange.setProperty;
 import static io.tablelog.core.schema.SchemaChange.widenColumn;
@@ -20,12 +20,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.Value;
 import io.tablelog.testing.KnownBugs;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -34,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DefinitionCheckTest extends InterceptedFixture {
@@ -349,15 +353,29 @@ class DefinitionCheckTest extends InterceptedFixture {
     assertThat(listFiles(table)).isEmpty();
   }
 
-  @Test
-  void refusesFilesWhoseWideningWasWithdrawn() {
-    table.alterTable(addColumn("x", INT));
-    try (Transaction write = table.beginTransaction()) {
-      write.setSchemaChanges(widenColumn("x", BIGINT));
+  static List<SchemaChange> listRelaxingChanges() {
+    return List.of(
+        widenColumn("x", BIGINT),
+        widenColumn("y", new DecimalType(12, 2)),
+        makeNullable("x"),
+        dropColumn("x"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRelaxingChanges")
+  void refusesFilesWhoseSchemaChangeWasWithdrawn(SchemaChange change) {
+    Table strict =
+        catalog.createTable(
+            "strict",
+            TableDefinition.parseText("x int not null, tag string, y decimal(4,2)", "tag"));
+    try (Transaction write = strict.beginTransaction()) {
+      write.setSchemaChanges(change);
       addFiles(write, "a", 1);
       write.setSchemaChanges();
 
       assertThatThrownBy(write::commitWithoutBatchId).isInstanceOf(CommitConflictException.class);
+      write.setSchemaChanges(change);
+      assertThat(write.commitWithoutBatchId().version()).isEqualTo(3);
     }
   }
 
@@ -390,6 +408,25 @@ class DefinitionCheckTest extends InterceptedFixture {
       assertThat(write.advanceReadVersion()).hasSize(1);
       assertThat(write.commitWithoutBatchId().version()).isEqualTo(4);
       assertThat(unrelated.commitWithoutBatchId().version()).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void reportsEveryFileWhenItAdvancesPastTheWideningOfAFilteredFloat() {
+    table.alterTable(addColumn("x", FLOAT));
+    try (Transaction write = table.beginTransaction()) {
+      write.recordRead(Predicates.equal("x", new BigDecimal("0.1")));
+      other.alterTable(widenColumn("x", DOUBLE));
+      try (Append append = other.beginAppend()) {
+        Value bound = Value.ofDouble(0.1);
+        append.addFile(
+            TestFiles.createFile(append.getFileAllocator().allocatePath(), "a").toBuilder()
+                .addStatistics(new ColumnStatistics(3, 0, 0, bound, bound))
+                .build());
+        append.commitWithoutBatchId();
+      }
+
+      assertThat(write.advanceReadVersion()).flatMap(Change::addedFiles).hasSize(1);
     }
   }
 }
