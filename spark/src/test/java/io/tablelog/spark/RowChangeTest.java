@@ -568,6 +568,30 @@ class RowChangeTest extends SparkFixture {
   }
 
   @Test
+  void assignsRandomValuesOfDataFrameFunctionsWithoutASeed() {
+    for (Column unseeded :
+        List.of(
+            functions.rand(),
+            functions.randn(),
+            functions.randstr(functions.lit(20)),
+            functions.uniform(functions.lit(0.0), functions.lit(9.0)))) {
+      assignValue(unseeded.cast("string"));
+      List<String> firstValue = queryRows("SELECT v FROM t WHERE id = 1");
+      assignValue(unseeded.cast("string"));
+      assertThat(queryRows("SELECT v FROM t WHERE id = 1")).isNotEqualTo(firstValue);
+    }
+    for (Column seeded :
+        List.of(
+            functions.rand(7),
+            functions.randn(7L << 40),
+            functions.randstr(functions.lit(20), functions.lit(7L << 40)),
+            functions.expr("rand(%d)".formatted(new Random(7).nextLong())))) {
+      assertThatThrownBy(() -> assignValue(seeded.cast("string")))
+          .hasMessageContaining("cannot honour the seed");
+    }
+  }
+
+  @Test
   void assignsAReorderedStructWithoutTheExtension() throws Exception {
     String update = "UPDATE u SET s = named_struct('tags', array('b'), 'id', 2)";
     runSql("CREATE TABLE u AS SELECT named_struct('id', 1, 'tags', array('a')) AS s", update);

@@ -133,10 +133,12 @@ public final class Commands {
 
   /** Rows are evaluated in no fixed order, so a seed could not make the result repeatable. */
   private static Expression refuseExplicitSeed(Expression node) {
-    if ((node instanceof Rand rand && !rand.hideSeed())
-        || (node instanceof Randn normal && !normal.hideSeed())
-        || (node instanceof Uniform uniform && !uniform.hideSeed())
-        || (node instanceof RandStr text && !text.hideSeed())) {
+    boolean hasSeedArgument =
+        (node instanceof Rand rand && !rand.hideSeed())
+            || (node instanceof Randn normal && !normal.hideSeed())
+            || (node instanceof Uniform uniform && !uniform.hideSeed())
+            || (node instanceof RandStr text && !text.hideSeed());
+    if (hasSeedArgument && !GeneratedSeeds.mayBeGenerated(node)) {
       throw createSeedError(node);
     }
     return node;
@@ -157,7 +159,7 @@ public final class Commands {
         && ((call.nameParts().last().equalsIgnoreCase("uuid") && call.arguments().size() == 1)
             || (call.nameParts().last().equalsIgnoreCase("shuffle")
                 && call.arguments().size() == 2))
-        && (call.origin().line().isDefined() || !GeneratedSeeds.mayBeGenerated(call));
+        && !GeneratedSeeds.mayBeGenerated(call);
   }
 
   public static IllegalArgumentException createSeedError(Expression call) {

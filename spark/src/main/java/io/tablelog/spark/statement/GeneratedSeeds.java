@@ -2,13 +2,13 @@ package io.tablelog.spark.statement;
 
 import java.util.Random;
 import java.util.stream.LongStream;
-import org.apache.spark.sql.catalyst.analysis.UnresolvedFunction;
+import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.functions;
 import org.apache.spark.util.SparkClassUtils$;
 
 /**
- * The DataFrame functions uuid and shuffle pass a random long if their caller gives no seed, so
+ * DataFrame functions such as rand and uuid pass a random long if their caller gives no seed, so
  * only its value can show that a seed is the caller's.
  */
 final class GeneratedSeeds {
@@ -19,16 +19,20 @@ final class GeneratedSeeds {
 
   private GeneratedSeeds() {}
 
-  /** Returns false for a seed that fits an int, as one in 2^32 generated seeds does. */
-  static boolean mayBeGenerated(UnresolvedFunction call) {
-    return call.arguments().last() instanceof Literal literal
+  /**
+   * Tests the last argument of {@code call}. Returns false in SQL text, and for a seed that fits an
+   * int, as one in 2^32 generated seeds does.
+   */
+  static boolean mayBeGenerated(Expression call) {
+    return call.origin().line().isEmpty()
+        && call.children().last() instanceof Literal literal
         && literal.value() instanceof Long seed
         && seed != seed.intValue()
         && (!usesJavaRandom(call) || isResultOfNextLong(seed));
   }
 
   /** A client of Spark Connect has its own generator, and its calls have no such stack trace. */
-  private static boolean usesJavaRandom(UnresolvedFunction call) {
+  private static boolean usesJavaRandom(Expression call) {
     return SparkClassUtils$.MODULE$.random().getClass() == Random.class
         && call.origin()
             .stackTrace()
