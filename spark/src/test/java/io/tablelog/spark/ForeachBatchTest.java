@@ -105,6 +105,45 @@ class ForeachBatchTest extends StreamFixture {
     assertNewCheckpointRefused(delete);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesNewCheckpointIfCollectedRowsReplaceATable(boolean recreatesTable) throws Exception {
+    VoidFunction2<Dataset<Row>, Long> replace =
+        (rows, epoch) -> {
+          Dataset<Row> copy = spark.createDataFrame(rows.collectAsList(), rows.schema());
+          runOnAnotherThread(Executors.callable(() -> replaceTable(copy, epoch)));
+        };
+    runQuery(readInput(), replace);
+    deleteFromCheckpoint("commits/0");
+    runQuery(readInput(), replace);
+    if (recreatesTable) {
+      runSql("DROP TABLE latest", "CREATE TABLE latest (id BIGINT)");
+    }
+    assertNewCheckpointRefused(replace);
+  }
+
+  @Test
+  void refusesReplacementWithTheBatchIdOfAnEarlierJob() {
+    replaceTable(spark.table("input"), 0);
+    assertEveryRunRefused(readInput(), ForeachBatchTest::replaceTable);
+  }
+
+  @Test
+  void acceptsReplayOfAReplacement() throws Exception {
+    runQuery(readInput(), ForeachBatchTest::replaceTable);
+    deleteFromCheckpoint("commits/0");
+    long expectedVersion = getVersion("latest");
+    runQuery(readInput(), ForeachBatchTest::replaceTable);
+    assertThat(getVersion("latest")).isEqualTo(expectedVersion);
+  }
+
+  private static void replaceTable(Dataset<Row> rows, long epoch) {
+    rows.writeTo("latest")
+        .option("writer-id", "loader")
+        .option("batch-number", epoch)
+        .createOrReplace();
+  }
+
   private void assertNewCheckpointRefused(VoidFunction2<Dataset<Row>, Long> function)
       throws Exception {
     deleteCheckpoint();

@@ -1,11 +1,11 @@
 package io.tablelog.spark.write;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.Committed;
 import io.tablelog.client.DefinitionCheck;
 import io.tablelog.client.OperationMismatchException;
+import io.tablelog.client.Table;
 import io.tablelog.client.TableCreation;
 import io.tablelog.client.TableExistsException;
 import io.tablelog.client.TableNotFoundException;
@@ -92,23 +92,23 @@ public final class CreationWrite extends PartitionedWrite implements RetryableWr
             duplicate ->
                 () -> {
                   BatchId batch = BatchIds.takeBatchId(options).orElseThrow();
-                  checkState(
-                      hasTable(warehouse, name),
-                      "Batch %s was committed to table %s, which has since been dropped; use another batch id to create it again",
-                      batch,
-                      name);
+                  checkRetry(warehouse, name, batch, operation, duplicate);
                   KeepCommittedState.advanceState();
                   CommitReports.reportCommit(name, duplicate);
                 });
   }
 
-  private static boolean hasTable(Warehouse warehouse, String name) {
+  private static void checkRetry(
+      Warehouse warehouse, String name, BatchId batch, String operation, Committed duplicate) {
+    Table table;
     try {
-      var unused = warehouse.loadHead(name);
-      return true;
+      table = warehouse.loadHead(name).table();
     } catch (TableNotFoundException e) {
-      return false;
+      throw new IllegalStateException(
+          "Batch %s was committed to table %s, which has since been dropped; use another batch id to create it again"
+              .formatted(batch, name));
     }
+    ForeachBatchRetries.checkCreationRetry(table, batch, operation, duplicate);
   }
 
   /** Without a query, a replacement that kept the columns was committed as a truncation. */
@@ -178,9 +178,12 @@ public final class CreationWrite extends PartitionedWrite implements RetryableWr
   private void commitFiles(TableCreation creation, List<DataFile> files, Optional<BatchId> batch) {
     creation.addFiles(files);
     try {
-      CommitReports.reportCommit(
-          target.name(),
-          batch.map(creation::commitBatch).orElseGet(creation::commitWithoutBatchId));
+      Committed committed =
+          batch.map(creation::commitBatch).orElseGet(creation::commitWithoutBatchId);
+      if (committed.duplicate() && batch.isPresent()) {
+        checkRetry(target.warehouse(), target.name(), batch.get(), getOperation(), committed);
+      }
+      CommitReports.reportCommit(target.name(), committed);
     } catch (TableExistsException e) {
       if (target.action() != ExistingTableAction.IGNORE) {
         throw e;

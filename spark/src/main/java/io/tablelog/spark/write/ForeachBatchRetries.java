@@ -2,6 +2,7 @@ package io.tablelog.spark.write;
 
 import static com.google.common.base.Preconditions.checkState;
 import static io.tablelog.spark.session.Interrupts.callInterruptibly;
+import static io.tablelog.spark.session.Interrupts.runInterruptibly;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.spark.network.util.JavaUtils;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.streaming.runtime.ProgressContext;
@@ -51,7 +53,7 @@ final class ForeachBatchRetries {
   static Optional<Committed> findDuplicate(Table table, BatchId batch, String operation) {
     Optional<StreamExecution> query = StreamingQueries.findCurrentQuery();
     if (query.isEmpty() && batch.sourceId().isEmpty()) {
-      checkRunningMicroBatches(table, batch);
+      checkRunningMicroBatches(table, batch, () -> table.findBatch(batch));
       return table.findDuplicate(batch, operation);
     }
     Optional<MicroBatch> origin =
@@ -86,6 +88,24 @@ final class ForeachBatchRetries {
     }
   }
 
+  /** Like {@link #checkRetry}, for a creation, which may be that of a dropped table. */
+  static void checkCreationRetry(
+      Table table, BatchId batch, String operation, Committed duplicate) {
+    if (StreamingQueries.findCurrentQuery().isEmpty() && batch.sourceId().isEmpty()) {
+      runInterruptibly(
+          () ->
+              checkRunningMicroBatches(
+                  table,
+                  batch,
+                  () ->
+                      table
+                          .findBatch(batch)
+                          .or(() -> Optional.of(new CommittedBatch(batch, duplicate.version())))));
+    } else {
+      checkRetry(table, Optional.of(batch), operation);
+    }
+  }
+
   /** Returns whether all attempts of {@code batch} have used its source id. */
   private static boolean recordSourceIdStart(StreamExecution query, MicroBatch batch) {
     SourceIdStart start = STARTS.get(query, unused -> loadSourceIdStart(query, batch));
@@ -107,7 +127,8 @@ final class ForeachBatchRetries {
    * so may belong to any running function or to none. It is a duplicate only if each running
    * micro-batch can have made the original commit, or completes without waiting for this write.
    */
-  private static void checkRunningMicroBatches(Table table, BatchId batch) {
+  private static void checkRunningMicroBatches(
+      Table table, BatchId batch, Supplier<Optional<CommittedBatch>> findOriginal) {
     List<RunningFunction> functions =
         StreamingQueries.listForeachBatchQueries()
             .map(
@@ -117,7 +138,7 @@ final class ForeachBatchRetries {
             // A query can have started its next trigger since the listing.
             .filter(function -> StreamingQueries.isRunningMicroBatch(function.query()))
             .toList();
-    CommittedBatch original = functions.isEmpty() ? null : table.findBatch(batch).orElse(null);
+    CommittedBatch original = functions.isEmpty() ? null : findOriginal.get().orElse(null);
     if (original == null) {
       return;
     }
