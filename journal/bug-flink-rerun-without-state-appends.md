@@ -9,6 +9,6 @@
 - **Remains:** A changed job on another connector counts as a new one. Such a source does not show which fields name its input, and comparing the source alone would refuse a second
   `INSERT ... VALUES`, whose row is in an operator, and the jobs of the connector fault test, which tag one source with their names.
   A job that commits once appends in each run, as Spark's `INSERT` does. Nothing tells its rerun from a second, equal statement.
-- **Cost:** A job with checkpoints needs a new `writer-id` if it is started anew on purpose, or shares its files or topics and its sink's uid with another job.
+- **Cost:** A job with checkpoints needs a new `writer-id` if it is started anew on purpose, or shares a path or topic and its sink's uid with another job.
 - **Test:** `RerunTest.refusesAStartWithoutStateUntilARestoreHasUndoneEveryBatch` and `recognizesAFileSourceAfterItsOperatorsHaveChanged`, and
   `StateVersionOneTest.refusesAStartWithoutStateUntilTheJobHasResumed`. `RerunTest.refusesTheRerunOfAChangedJobThatReadsNeitherFilesNorKafka` is expected to fail.

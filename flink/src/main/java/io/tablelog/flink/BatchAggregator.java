@@ -168,7 +168,7 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
   private void recordWriter(String writerId) {
     Table table = requireNonNull(client).table();
     if (fingerprint != null) {
-      new DerivedWriter(table, settings, fingerprint).recordAlias(writerId);
+      new DerivedWriter(table, settings, fingerprint).recordAliases(writerId);
     }
     EarlierReleaseWriters.registerWriter(table, writerId);
   }

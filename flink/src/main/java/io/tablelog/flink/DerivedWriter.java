@@ -1,22 +1,27 @@
 package io.tablelog.flink;
 
-import com.google.common.hash.Hashing;
 import io.tablelog.client.Append;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.BatchReusedException;
 import io.tablelog.client.CommittedBatch;
 import io.tablelog.client.Table;
 import io.tablelog.flink.JobFingerprints.Fingerprint;
+import io.tablelog.flink.JobFingerprints.Input;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The writer id that a job's fingerprint gives to each of its starts without state. */
 record DerivedWriter(Table table, SinkSettings settings, Fingerprint fingerprint) {
+  private static final String PREFIX = "flink-";
+  private static final String SAME_JOB = "The same job";
   private static final String RESTART_SOURCE_PREFIX = "flink-restart-";
 
-  /** Another writer id than the plain hash, under which the job has read {@code partitions}. */
+  /** A writer id under which a job reads {@code partitions} of an input. */
   private record Alias(PartitionRange partitions, String writerId) {
     static Alias parseSourceId(String sourceId) {
       String[] parts = sourceId.split(" ", 3);
@@ -28,23 +33,14 @@ record DerivedWriter(Table table, SinkSettings settings, Fingerprint fingerprint
     }
   }
 
-  private String getPlainWriterId() {
-    return "flink-" + fingerprint.hash();
-  }
-
   private String getWriterId() {
-    PartitionRange partitions = fingerprint.partitions();
-    return partitions.equals(PartitionRange.ALL)
-        ? getPlainWriterId()
-        : getPlainWriterId()
-            + "-"
-            + Hashing.murmur3_128()
-                .hashUnencodedChars(partitions.lowerBound() + partitions.upperBound());
+    return PREFIX + fingerprint.hash();
   }
 
   /**
-   * Fails the job if the table may have rows of its former runs. Otherwise an empty batch after
-   * theirs makes their state outdated, and gives this run a predecessor that no restore has undone.
+   * Fails the job if the table may have rows of former runs on its inputs. Otherwise an empty batch
+   * after theirs makes their state outdated, and gives this run a predecessor that no restore has
+   * undone.
    */
   SinkState startWithoutState(RunId runId) {
     String writerId = getWriterId();
@@ -55,48 +51,84 @@ record DerivedWriter(Table table, SinkSettings settings, Fingerprint fingerprint
     if (last == null || !last.batch().sourceId().equals(sourceId)) {
       List<CommittedBatch> formerRuns =
           Stream.concat(
-                  Stream.of(writerId, getPlainWriterId()),
-                  listAliases().stream()
-                      .filter(alias -> alias.partitions().overlapsRange(fingerprint.partitions()))
-                      .map(Alias::writerId))
-              .distinct()
-              .flatMap(id -> table.findLastBatch(id).stream())
+                  Stream.ofNullable(last),
+                  fingerprint.inputs().stream()
+                      .flatMap(input -> selectOtherWriterIds(input, listAliases(input)))
+                      .distinct()
+                      .flatMap(id -> table.findLastBatch(id).stream()))
               .toList();
-      formerRuns.forEach(run -> checkRowsRemoved(run, "The same job"));
+      formerRuns.forEach(run -> checkRowsRemoved(run, SAME_JOB));
       List<CommittedBatch> unknownRuns = EarlierReleaseWriters.listUnregisteredWriters(table);
       unknownRuns.forEach(
           run ->
               checkRowsRemoved(
                   run, "A job that may be this one, but whose release stored no fingerprint,"));
-      if (!formerRuns.isEmpty() || !unknownRuns.isEmpty()) {
+      Set<String> endedIds = new HashSet<>();
+      for (Input input : fingerprint.inputs()) {
+        addAlias(
+            input,
+            writerId,
+            aliases ->
+                selectOtherWriterIds(input, aliases)
+                    .filter(id -> !endedIds.contains(id))
+                    .forEach(
+                        id -> {
+                          endWriter(id, sourceId);
+                          endedIds.add(id);
+                        }));
+      }
+      if (!formerRuns.isEmpty() || !unknownRuns.isEmpty() || !endedIds.isEmpty()) {
         commitEmptyBatch(table, BatchId.of(writerId, batchNumber++).withSourceId(sourceId));
       }
     }
     return new SinkState(settings.tableId(), runId, BatchId.of(writerId, batchNumber), List.of());
   }
 
-  /** Records that the job writes under {@code storedWriterId}, which its state has. */
-  void recordAlias(String storedWriterId) {
-    if (storedWriterId.equals(getPlainWriterId())) {
-      return;
-    }
-    Alias alias = new Alias(fingerprint.partitions(), storedWriterId);
-    for (List<Alias> aliases = listAliases(); !aliases.contains(alias); aliases = listAliases()) {
+  private Stream<String> selectOtherWriterIds(Input input, List<Alias> aliases) {
+    return aliases.stream()
+        .filter(alias -> alias.partitions().overlapsRange(input.partitions()))
+        .map(Alias::writerId)
+        .filter(id -> !id.equals(getWriterId()));
+  }
+
+  /** Takes the next batch number of {@code writerId}, whose job may still be running. */
+  private void endWriter(String writerId, String sourceId) {
+    Optional<CommittedBatch> last = table.findLastBatch(writerId);
+    last.ifPresent(run -> checkRowsRemoved(run, SAME_JOB));
+    long batchNumber = last.map(run -> run.batch().batchNumber() + 1).orElse(0L);
+    commitEmptyBatch(table, BatchId.of(writerId, batchNumber).withSourceId(sourceId));
+  }
+
+  /** Records that the job reads its inputs under {@code storedWriterId}, which its state has. */
+  void recordAliases(String storedWriterId) {
+    fingerprint.inputs().forEach(input -> addAlias(input, storedWriterId, aliases -> {}));
+  }
+
+  /** {@code checkAliases} gets all aliases that precede the new one. */
+  private void addAlias(Input input, String writerId, Consumer<List<Alias>> checkAliases) {
+    Alias alias = new Alias(input.partitions(), writerId);
+    while (true) {
+      List<Alias> aliases = listAliases(input);
       try {
-        commitEmptyBatch(table, createAliasId(aliases.size()).withSourceId(alias.formatSourceId()));
+        checkAliases.accept(aliases);
+        if (!writerId.equals(PREFIX + input.hash()) && !aliases.contains(alias)) {
+          commitEmptyBatch(
+              table, createAliasId(input, aliases.size()).withSourceId(alias.formatSourceId()));
+        }
+        return;
       } catch (BatchReusedException ignored) {
-        // Another job with this fingerprint took the number, so the loop tries the next one.
+        // Another job on this input has committed since the lookup, so the loop repeats it.
       }
     }
   }
 
-  private BatchId createAliasId(int index) {
-    return BatchId.of(getPlainWriterId() + "-aliases", index);
+  private static BatchId createAliasId(Input input, int index) {
+    return BatchId.of(PREFIX + input.hash() + "-aliases", index);
   }
 
-  private List<Alias> listAliases() {
+  private List<Alias> listAliases(Input input) {
     return Stream.iterate(0, index -> index + 1)
-        .map(index -> table.findBatch(createAliasId(index)))
+        .map(index -> table.findBatch(createAliasId(input, index)))
         .takeWhile(Optional::isPresent)
         .map(alias -> Alias.parseSourceId(alias.orElseThrow().batch().sourceId()))
         .toList();

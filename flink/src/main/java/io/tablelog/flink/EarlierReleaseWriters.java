@@ -29,8 +29,9 @@ final class EarlierReleaseWriters {
   }
 
   /**
-   * Returns the last batch of each unregistered writer. Omits those that have committed once, like
-   * a job in batch mode, or have changed their writer id.
+   * Returns the last batch of each unregistered writer that its job has not replaced. A single
+   * final batch counts too, because a short job with checkpoints has the same history as one in
+   * batch mode.
    */
   static List<CommittedBatch> listUnregisteredWriters(Table table) {
     Set<String> writerIds = new LinkedHashSet<>(table.listWriterIds(PREFIX));
@@ -39,7 +40,6 @@ final class EarlierReleaseWriters {
         .filter(id -> !writerIds.contains(id + REGISTRATION_SUFFIX))
         .flatMap(id -> table.findLastBatch(id).stream())
         .filter(last -> !last.batch().sourceId().startsWith(PendingBatch.FENCE_SOURCE_PREFIX))
-        .filter(last -> last.batch().batchNumber() > 0 || !RunId.isFinalBatch(last.batch()))
         .toList();
   }
 }

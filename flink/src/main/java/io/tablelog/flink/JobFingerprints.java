@@ -10,13 +10,12 @@ import java.io.OutputStream;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.flink.api.connector.source.Boundedness;
@@ -36,9 +35,9 @@ import org.apache.flink.streaming.api.transformations.WithBoundedness;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recognizes two submissions of one job. A source of files or Kafka topics is compared by their
- * names. Any other source does not show what it reads, so it and all operators are compared in
- * serialized form.
+ * Recognizes two submissions that read the same input. A source of files or Kafka topics is
+ * compared by each of their names. Any other source does not show what it reads, so it and all
+ * operators are compared in serialized form.
  */
 final class JobFingerprints {
   /** Kafka's source has a random client id unless it has a consumer group. */
@@ -57,18 +56,19 @@ final class JobFingerprints {
 
   private JobFingerprints() {}
 
-  /** The hash of a job without its partition directories, and the range of those. */
-  record Fingerprint(String hash, PartitionRange partitions) implements Serializable {}
+  /** The hash of a sink's uid with a path, a topic or serialized operators. */
+  record Input(String hash, PartitionRange partitions) implements Serializable {}
+
+  /** {@code hash} covers all {@code inputs}. For serialized operators alone, it is their hash. */
+  record Fingerprint(String hash, List<Input> inputs) implements Serializable {}
 
   /**
    * {@code writer} is the sink's writer operator in the job of {@code stream}. Returns nothing if a
    * source cannot repeat its input.
    */
   static Optional<Fingerprint> computeFingerprint(DataStream<?> stream, Transformation<?> writer) {
-    Set<String> inputNames = new TreeSet<>();
-    List<String> partitions = new ArrayList<>();
+    Map<String, List<String>> partitionsByName = new TreeMap<>();
     List<String> logicHashes = new ArrayList<>();
-    boolean readsOnlyFiles = true;
     boolean hasUnknownSource = false;
     for (Transformation<?> node : writer.getInputs().get(0).getTransitivePredecessors()) {
       // Whether the SQL sink adds an exchange depends on the parallelism.
@@ -84,29 +84,56 @@ final class JobFingerprints {
       if (logic.hasLiveInputClass && source.getBoundedness() != Boundedness.BOUNDED) {
         return Optional.empty();
       }
-      readsOnlyFiles &= !logic.paths.isEmpty();
       for (Path path : logic.paths) {
         Matcher parts = PARTITION_PATH.matcher(path.toUri().toASCIIString());
         checkState(parts.matches());
-        inputNames.add(parts.group(1));
-        partitions.add(parts.group(2));
+        partitionsByName
+            .computeIfAbsent(parts.group(1), name -> new ArrayList<>())
+            .add(parts.group(2));
       }
-      logic.subscribers.forEach(topics -> inputNames.add(serializeObject(topics).getHash()));
+      // The only strings of a subscriber are its topics or its pattern.
+      for (Object subscriber : logic.subscribers) {
+        serializeObject(subscriber)
+            .strings
+            .keySet()
+            .forEach(topic -> partitionsByName.put("kafka:" + topic, List.of("")));
+      }
       if (logic.paths.isEmpty() && logic.subscribers.isEmpty()) {
         hasUnknownSource = true;
         logicHashes.add(logic.getHash());
       }
     }
-    String text = writer.getUid() + inputNames;
+    List<Input> inputs = new ArrayList<>();
+    partitionsByName.forEach(
+        (name, partitions) ->
+            inputs.add(
+                new Input(hashValues(writer.getUid(), name), PartitionRange.of(partitions))));
     if (hasUnknownSource) {
-      text +=
-          logicHashes.toString()
-              + new TreeMap<>(stream.getExecutionConfig().getGlobalJobParameters().toMap());
+      var parameters = new TreeMap<>(stream.getExecutionConfig().getGlobalJobParameters().toMap());
+      String hash = hashValues(writer.getUid(), partitionsByName.keySet(), logicHashes, parameters);
+      inputs.add(new Input(hash, PartitionRange.ALL));
     }
     return Optional.of(
         new Fingerprint(
-            Hashing.murmur3_128().hashUnencodedChars(text).toString(),
-            readsOnlyFiles ? PartitionRange.of(partitions) : PartitionRange.ALL));
+            partitionsByName.isEmpty() && hasUnknownSource
+                ? inputs.get(0).hash()
+                : hashInputs(inputs),
+            inputs));
+  }
+
+  private static String hashInputs(List<Input> inputs) {
+    return hashValues(
+        inputs.stream()
+            .map(
+                input ->
+                    input.hash()
+                        + input.partitions().lowerBound()
+                        + input.partitions().upperBound())
+            .toArray());
+  }
+
+  private static String hashValues(Object... values) {
+    return Hashing.murmur3_128().hashUnencodedChars(Arrays.toString(values)).toString();
   }
 
   private static StableObjectOutput serializeObject(Object value) {

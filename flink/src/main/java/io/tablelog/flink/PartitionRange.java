@@ -22,14 +22,11 @@ record PartitionRange(String lowerBound, String upperBound) implements Serializa
   static PartitionRange of(List<String> directories) {
     List<String> prefixes =
         directories.stream()
-            .filter(directory -> !directory.isEmpty())
             .map(directory -> Ascii.truncate(directory + "/", MAX_PREFIX_LENGTH, ""))
             .toList();
-    return prefixes.isEmpty()
-        ? ALL
-        : new PartitionRange(
-            Collections.min(prefixes),
-            Collections.max(prefixes.stream().map(prefix -> prefix + MAX_CHARACTER).toList()));
+    return new PartitionRange(
+        Collections.min(prefixes),
+        Collections.max(prefixes.stream().map(prefix -> prefix + MAX_CHARACTER).toList()));
   }
 
   boolean overlapsRange(PartitionRange other) {

@@ -1,6 +1,5 @@
 package io.tablelog.flink;
 
-import io.tablelog.client.BatchId;
 import io.tablelog.client.LeaseInfo;
 import java.util.UUID;
 import org.apache.flink.api.common.JobID;
@@ -23,10 +22,6 @@ record RunId(String text) {
    */
   RunId withWriterOperator(String writerOperatorId) {
     return new RunId(text + "/" + writerOperatorId);
-  }
-
-  static boolean isFinalBatch(BatchId batch) {
-    return batch.sourceId().startsWith(FINAL_SOURCE_PREFIX);
   }
 
   String formatLeaseOwner() {

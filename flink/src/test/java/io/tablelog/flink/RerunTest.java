@@ -11,7 +11,9 @@ import io.tablelog.core.expression.Predicates;
 import io.tablelog.testing.KnownBugs;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.functions.RichMapFunction;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
@@ -287,6 +289,50 @@ class RerunTest extends SequenceJobFixture {
   }
 
   @Test
+  void recognizesAFileSourceOfAJobThatHasGainedAnother() throws Exception {
+    loadDirectories("a", "/s");
+
+    assertThatThrownBy(() -> loadDirectories("a", "/s", "/other/d=1"))
+        .hasStackTraceContaining("The same job has written");
+    loadDirectories("a", "/other/d=1");
+  }
+
+  @Test
+  void endsAnOverlappingJobThatHasNotCommitted() throws Exception {
+    SinkSettings settings = createSink().loadSettings();
+    DataStream<Long> ids =
+        createEnvironment(Map.of())
+            .fromSource(
+                new DirectorySource(new Path("/s/d=1")), WatermarkStrategy.noWatermarks(), "files");
+    var fingerprint =
+        JobFingerprints.computeFingerprint(ids, ids.map(id -> id).uid("sink").getTransformation());
+    RunId firstRun = new RunId("first");
+    SinkState firstState =
+        new DerivedWriter(table, settings, fingerprint.orElseThrow()).startWithoutState(firstRun);
+
+    loadDirectories("a", "/s/d=1", "/s/d=2");
+
+    assertThatThrownBy(() -> new StateRecovery(table, settings, firstRun).recoverState(firstState))
+        .hasStackTraceContaining("has newer batches");
+  }
+
+  @Test
+  void refusesAStartWithoutStateAfterASingleCommitOfTheSecondRelease() {
+    String runId = new JobID() + "/" + UUID.randomUUID();
+    try (var append = table.beginAppend()) {
+      append.commitBatch(
+          BatchId.of("flink-" + runId, 0).withSourceId("flink-end-" + runId + "-rows-4"));
+    }
+
+    assertThatThrownBy(
+            () -> {
+              runWithCheckpoints(createSink().setWriterId("rows"), 0, 2);
+              runWithCheckpoints(createSink(), 0, 2);
+            })
+        .hasStackTraceContaining("stored no fingerprint");
+  }
+
+  @Test
   void refusesTheRerunOfAChangedJobThatReadsNeitherFilesNorKafka() throws Exception {
     runWithCheckpoints(createSink(), 0, 2);
 
@@ -302,7 +348,7 @@ class RerunTest extends SequenceJobFixture {
         new DerivedWriter(
             table,
             createSink().loadSettings(),
-            new JobFingerprints.Fingerprint("derived", PartitionRange.ALL));
+            new JobFingerprints.Fingerprint("derived", List.of()));
     SinkState expected = writer.startWithoutState(new RunId("reload"));
     runWithCheckpoints(createSink(), 0, 2);
 
