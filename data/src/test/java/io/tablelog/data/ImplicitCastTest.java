@@ -72,6 +72,10 @@ class ImplicitCastTest extends WarehouseTest {
         list_reduce(zips, lambda a, b: if(b = 1234, a, b)) = ''
         [n] = '[1.4]'
         {a: MAP {'k': n}} = '{a: {k=1.4}}'
+        n IN (SELECT k FROM $file JOIN (SELECT 1234 AS z) USING (Z))
+        n IN (SELECT k FROM (SELECT 1234 AS z) NATURAL JOIN $file)
+        n IN (SELECT k FROM $file a SEMI JOIN (SELECT 1234 AS z) b ON a.z = b.z)
+        n IN (SELECT k FROM $file a ANTI JOIN (SELECT 1234 AS z) b ON a.z = b.z JOIN range(1) ON true)
         zip COLLATE NOCASE = 1234
         struct_extract({z: zip}, 'z') = 1234
         f = 16777217
@@ -126,6 +130,11 @@ class ImplicitCastTest extends WarehouseTest {
         zips.list_contains('1234') AND main.list_contains(zips, '1234') AND zips['1'] = zip
         MAP {seen::DATE: 1}['2024-01-01'] = 1 AND {a: n}['a'] = 1 AND zip[1] = '1'
         [n] = '[1]' AND {a: zip} = '{a: 1234}' AND len(list_filter(ids, lambda x, i: i = 1)) = 1
+        list_reduce(zips, lambda best, z: if(best > len(z), best, len(z)), 0) = 4
+        n IN (SELECT k FROM $file JOIN (SELECT '1234' AS z, 1.0 AS k) USING (z, k))
+        n IN (SELECT k FROM $file NATURAL JOIN (SELECT 1 AS k, 5 AS other))
+        n IN (SELECT k FROM $file a ANTI JOIN (SELECT '01234' AS z) b ON a.z = b.z)
+        n IN (SELECT k FROM $file a, LATERAL (SELECT a.k AS j) b WHERE j = 1)
         (n, zip) IN ((1, '1234'), (3, NULL))
         """
             .lines()

@@ -8,6 +8,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Streams;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Schema;
@@ -21,6 +22,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
 /**
@@ -97,13 +100,16 @@ record ComparisonRules(
       node.forEach(enterQuery(node)::checkTree);
       return;
     }
+    if (node.path("type").asText().equals("JOIN")) {
+      checkJoin(node);
+      return;
+    }
     String function = Ascii.toLowerCase(node.path("function_name").asText());
     List<JsonNode> arguments = listArguments(node);
     if (arguments.size() > 1
         && arguments.get(1).path("syntax_type").asText().equals("LAMBDA_KEYWORD")) {
       for (int index = 0; index < arguments.size(); index++) {
-        (index == 1 ? enterLambda(function, arguments.get(0), arguments.get(1)) : this)
-            .checkTree(arguments.get(index));
+        (index == 1 ? enterLambda(function, arguments) : this).checkTree(arguments.get(index));
       }
       return;
     }
@@ -124,30 +130,80 @@ record ComparisonRules(
     ObjectNode withCtes = select.deepCopy().set("cte_map", query.path("cte_map"));
     String withSql = SqlParser.formatQuery(session, withCtes);
     String withClause = withSql.substring(0, withSql.lastIndexOf(SELECT_ONE));
-    if (query.has("from_table")) {
-      select.set("from_table", query.path("from_table"));
-    }
     return new ComparisonRules(
         session,
-        SqlParser.formatQuery(session, select).substring(SELECT_ONE.length()),
+        query.has("from_table") ? formatFromClause(query.path("from_table")) : "",
         withClause.isEmpty()
             ? addCtes
             : inner -> addCtes.apply(withClause + " FROM (" + inner + ")"),
         List.of());
   }
 
-  /** The parameters are an element of {@code list}, or two in a reduction, and then an index. */
-  private ComparisonRules enterLambda(String function, JsonNode list, JsonNode lambda) {
-    int elementCount = function.endsWith("reduce") ? 2 : 1;
-    List<String> selectList = new ArrayList<>();
-    for (JsonNode names : lambda.path("lhs").findValues("column_names")) {
-      selectList.add(
-          (selectList.size() < elementCount
-                  ? "unnest(" + formatNodes(List.of(list)) + ")"
-                  : "1::BIGINT")
-              + " AS "
-              + Sql.quoteName(names.path(0).asText()));
+  private String formatFromClause(JsonNode table) {
+    ObjectNode select = SqlParser.parseSelect(session, SELECT_ONE).set("from_table", table);
+    return SqlParser.formatQuery(session, select).substring(SELECT_ONE.length());
+  }
+
+  private void checkJoin(JsonNode join) {
+    checkTree(join.path("left"));
+    checkTree(join.path("right"));
+    if (join.hasNonNull("condition")) {
+      // The result of a semi join or an anti join lacks the columns of its right side.
+      ObjectNode bothSides = join.<ObjectNode>deepCopy().put("join_type", "INNER").put("alias", "");
+      new ComparisonRules(session, formatFromClause(bothSides), addCtes, List.of())
+          .checkTree(join.path("condition"));
+      return;
     }
+    boolean isNatural = join.path("ref_type").asText().equals("NATURAL");
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    join.path("using_columns").forEach(name -> names.add(name.asText()));
+    Map<String, Operand> left = bindColumns(join.path("left"));
+    Map<String, Operand> right = bindColumns(join.path("right"));
+    OperandCasts casts =
+        new OperandCasts(session, /* isOrdering= */ false, /* unifiesTypes= */ false);
+    left.forEach(
+        (name, first) -> {
+          Operand second = right.get(name);
+          if (second != null && (isNatural || names.contains(name))) {
+            casts.checkOperands(List.of(first.withoutValues(), second));
+            casts.checkOperands(List.of(second.withoutValues(), first));
+          }
+        });
+  }
+
+  /** Returns the columns of one side of a join by name, or none if it does not bind alone. */
+  private Map<String, Operand> bindColumns(JsonNode table) {
+    String query = addCtes.apply("SELECT * " + formatFromClause(table));
+    Map<String, Operand> operands = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    if (!listTypes(query).isEmpty()) {
+      session
+          .describeQuery(query)
+          .forEach(
+              (name, type) ->
+                  operands.put(
+                      name,
+                      new Operand(
+                          name,
+                          ValueType.parseName(session, type),
+                          "SELECT %s AS v FROM (%s)".formatted(Sql.quoteName(name), query),
+                          /* hasSubquery= */ true,
+                          /* isInclusiveUpperBound= */ false)));
+    }
+    return operands;
+  }
+
+  /** The parameters are the accumulator of a reduction, an element of the list, and its index. */
+  private ComparisonRules enterLambda(String function, List<JsonNode> arguments) {
+    String element = "unnest(" + formatNodes(arguments.subList(0, 1)) + ")";
+    List<String> values = new ArrayList<>(List.of(element, "1::BIGINT"));
+    if (function.endsWith("reduce")) {
+      values.add(0, arguments.size() > 2 ? formatNodes(arguments.subList(2, 3)) : element);
+    }
+    List<String> selectList = new ArrayList<>();
+    Streams.forEachPair(
+        values.stream(),
+        arguments.get(1).path("lhs").findValues("column_names").stream(),
+        (value, names) -> selectList.add(value + " AS " + Sql.quoteName(names.path(0).asText())));
     if (!fromClause.isBlank()) {
       selectList.add("*");
     }

@@ -27,6 +27,11 @@ record Operand(
     return values == null;
   }
 
+  /** Returns this operand as the one that depends on the row. */
+  Operand withoutValues() {
+    return new Operand(description, type, null, hasSubquery, isInclusiveUpperBound);
+  }
+
   String getTypeName() {
     return type.name();
   }
