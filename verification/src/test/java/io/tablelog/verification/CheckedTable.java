@@ -181,7 +181,7 @@ final class CheckedTable {
                             && model.getVersion(conflict.getConflictingVersion()).incarnation()
                                 == incarnation
                             && intent.amountFieldId
-                                != model.getAmountFieldId(conflict.getConflictingVersion())),
+                                < model.getAmountFieldId(conflict.getConflictingVersion())),
                     "P4: a blind append was refused for a conflict",
                     batch);
               }
