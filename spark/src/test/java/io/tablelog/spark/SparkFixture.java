@@ -4,6 +4,7 @@ import io.tablelog.client.Catalog;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.spark.session.DriverResources;
+import io.tablelog.spark.session.StorageAccess;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +84,7 @@ abstract class SparkFixture {
     catalog.close();
 
     DriverResources.getCurrent().closeWarehouses();
+    StorageAccess.closeStores();
   }
 
   void runSql(String... statements) {

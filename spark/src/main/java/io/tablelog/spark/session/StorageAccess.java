@@ -1,5 +1,6 @@
 package io.tablelog.spark.session;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import io.tablelog.parquet.store.FileStores;
@@ -64,6 +65,14 @@ public record StorageAccess(Map<String, String> overrides) implements Serializab
 
   public FileStores getStores() {
     return STORES.computeIfAbsent(overrides, key -> new FileStores(getEnvironment()));
+  }
+
+  /** Waits for the requests that lost to their hedges. Later calls open new stores. */
+  @VisibleForTesting
+  public static void closeStores() {
+    List<FileStores> stores = List.copyOf(STORES.values());
+    STORES.clear();
+    stores.forEach(FileStores::close);
   }
 
   /** Omits the values, which may be credentials. */
