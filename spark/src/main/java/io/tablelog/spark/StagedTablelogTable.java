@@ -3,6 +3,7 @@ package io.tablelog.spark;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.spark.session.WriterApi;
 import io.tablelog.spark.write.CreationWrite;
 import io.tablelog.spark.write.SchemaEvolution;
 import io.tablelog.spark.write.WriteOptions;

@@ -14,6 +14,7 @@ import io.tablelog.spark.session.SparkVersions;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.Warehouse;
 import io.tablelog.spark.session.WarehouseCatalog;
+import io.tablelog.spark.session.WriterApi;
 import io.tablelog.spark.write.CreationWrite;
 import io.tablelog.spark.write.CreationWrite.ExistingTableAction;
 import io.tablelog.spark.write.SchemaEvolution;
@@ -108,7 +109,11 @@ public final class TablelogCatalog
   public Table loadTable(Identifier identifier, Set<TableWritePrivilege> privileges)
       throws NoSuchTableException {
     PlanRowChanges.ensureRegistered();
-    return new TablelogTable(qualifyName(identifier), loadHead(identifier));
+    TablelogTable table = new TablelogTable(qualifyName(identifier), loadHead(identifier));
+    if (WriterApi.WRITE.isCaller("insertIntoCommand"::equals)) {
+      table.markInsertIntoTarget();
+    }
+    return table;
   }
 
   @Override

@@ -9,11 +9,13 @@ import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
+import io.tablelog.spark.session.WriterApi;
 import io.tablelog.spark.statement.Commands;
 import io.tablelog.spark.statement.StatementRunner;
 import io.tablelog.spark.write.SchemaEvolution;
 import io.tablelog.spark.write.SinkRun;
 import io.tablelog.spark.write.TablelogWriteBuilder;
+import io.tablelog.spark.write.WriteStatements;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
@@ -61,6 +63,9 @@ class TablelogTable
   /** The session in which {@link TablelogFormat} resolved a stream's path to this table. */
   private @Nullable SparkSession resolvingSession;
 
+  /** Whether {@code insertInto} loaded this table itself, and so passes its options. */
+  private boolean isInsertIntoTarget;
+
   TablelogTable(String name, TableVersion version) {
     this(name, version, CachedTables.getRefreshCount());
   }
@@ -75,6 +80,10 @@ class TablelogTable
     this.name = name;
     this.version = version;
     this.pinned = pinned;
+  }
+
+  void markInsertIntoTarget() {
+    isInsertIntoTarget = true;
   }
 
   void setResolvingSession(SparkSession session) {
@@ -194,6 +203,11 @@ class TablelogTable
             .orElseGet(SparkSession::active);
     if (!session.equals(resolvingSession)) {
       TablelogFormat.checkTargetPath(info.options().get("path"), name, session);
+    }
+    if (!isInsertIntoTarget
+        && !SchemaEvolution.hasAnalyzerRule()
+        && WriterApi.WRITE.isCaller("insertInto"::equals)) {
+      throw WriteStatements.createDroppedOptionsError(name);
     }
     return new TablelogWriteBuilder(version, info);
   }

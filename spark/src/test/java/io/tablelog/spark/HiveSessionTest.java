@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tablelog.spark.convert.Seqs;
 import java.lang.reflect.Field;
 import java.util.Map;
-import org.apache.spark.SparkConf;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.analysis.Analyzer;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,14 +19,7 @@ class HiveSessionTest extends SparkFixture {
         "CREATE TABLE t (id BIGINT)",
         "INSERT INTO t WITH (txnAppId 'job', txnVersion '1') SELECT 1",
         "ALTER TABLE t ADD COLUMN tag STRING");
-    // A clone is built like its parent, so the Hive classes need not be present.
-    SparkConf settings = spark.sharedState().conf();
-    settings.set("spark.sql.catalogImplementation", "hive");
-    try {
-      spark = ((org.apache.spark.sql.classic.SparkSession) spark).cloneSession();
-    } finally {
-      settings.remove("spark.sql.catalogImplementation");
-    }
+    spark = createSession();
     Analyzer analyzer = spark.sessionState().analyzer();
     Field rules = analyzer.getClass().getDeclaredField("hintResolutionRules");
     rules.setAccessible(true);
@@ -41,6 +33,11 @@ class HiveSessionTest extends SparkFixture {
         "INSERT INTO t WITH (txnAppId 'job', txnVersion '1') SELECT :id",
         Map.<String, Object>of("id", 1));
     assertThat(queryRows("TABLE t")).containsExactly("1,null");
+  }
+
+  @Test
+  void acceptsAnySpellingOfTheNamespaceInADataFrame() {
+    assertThat(formatRows(spark.table("lake.DEFAULT.t"))).containsExactly("1,null");
   }
 
   @Test

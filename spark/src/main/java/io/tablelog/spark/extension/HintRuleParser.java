@@ -1,5 +1,10 @@
 package io.tablelog.spark.extension;
 
+import com.google.common.collect.Streams;
+import io.tablelog.spark.convert.Seqs;
+import io.tablelog.spark.session.WriterApi;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.FunctionIdentifier;
 import org.apache.spark.sql.catalyst.TableIdentifier;
@@ -8,26 +13,21 @@ import org.apache.spark.sql.catalyst.parser.ParameterContext;
 import org.apache.spark.sql.catalyst.parser.ParseException;
 import org.apache.spark.sql.catalyst.parser.ParserInterface;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
-import org.apache.spark.sql.internal.StaticSQLConf;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.StructType;
 import scala.collection.immutable.Seq;
 
-/** Calls {@link InstallHintRules} before the first statement of a session is analyzed. */
+/**
+ * Calls {@link InstallHintRules} before the first statement of a session is analyzed, and qualifies
+ * the target of a DataFrame write.
+ */
 final class HintRuleParser implements ParserInterface {
   private final SparkSession session;
   private final ParserInterface delegate;
 
-  private HintRuleParser(SparkSession session, ParserInterface delegate) {
+  HintRuleParser(SparkSession session, ParserInterface delegate) {
     this.session = session;
     this.delegate = delegate;
-  }
-
-  /** Returns {@code parser} itself unless {@code session} has Hive support. */
-  static ParserInterface wrapParser(SparkSession session, ParserInterface parser) {
-    return session.sharedState().conf().get(StaticSQLConf.CATALOG_IMPLEMENTATION()).equals("hive")
-        ? new HintRuleParser(session, parser)
-        : parser;
   }
 
   @Override
@@ -60,7 +60,28 @@ final class HintRuleParser implements ParserInterface {
 
   @Override
   public Seq<String> parseMultipartIdentifier(String text) throws ParseException {
-    return delegate.parseMultipartIdentifier(text);
+    InstallHintRules.installRules(session);
+    Seq<String> nameParts = delegate.parseMultipartIdentifier(text);
+    return !SparkSession.getActiveSession().contains(session)
+            && WriterApi.WRITE.isCaller(Set.of("insertIntoCommand", "saveAsTableCommand")::contains)
+        ? session.withActive(() -> qualifyName(nameParts))
+        : nameParts;
+  }
+
+  /**
+   * A DataFrame's writer takes the default catalog from the thread's active session. If that has
+   * another one, Spark would drop the write's options, or write to another table.
+   */
+  private static Seq<String> qualifyName(Seq<String> nameParts) {
+    return ResolveWriteTargets.findCatalog(nameParts)
+        .map(
+            parts ->
+                Seqs.collect(
+                    Streams.concat(
+                        Stream.of(parts._1().name()),
+                        Stream.of(parts._2().namespace()),
+                        Stream.of(parts._2().name()))))
+        .orElse(nameParts);
   }
 
   @Override

@@ -57,6 +57,9 @@ final class ResolveWriteTargets extends Rule<LogicalPlan> {
         && relation.table() instanceof VersionedTable)) {
       return node;
     }
+    if (WriteStatements.lacksWriterOptions(node)) {
+      throw WriteStatements.createDroppedOptionsError(relation.name());
+    }
     WriteStatements.checkPartitionClause(node, name.options());
     return WriteStatements.replaceTarget(
         node,
@@ -76,7 +79,7 @@ final class ResolveWriteTargets extends Rule<LogicalPlan> {
   }
 
   /** Returns the catalog and the identifier that a name means, if that is a Tablelog catalog. */
-  private static Optional<Tuple2<CatalogPlugin, Identifier>> findCatalog(Seq<String> nameParts) {
+  static Optional<Tuple2<CatalogPlugin, Identifier>> findCatalog(Seq<String> nameParts) {
     var analyzer = SparkSession.active().sessionState().analyzer();
     return OptionConverters.toJava(analyzer.CatalogAndIdentifier().unapply(nameParts))
         .filter(parts -> parts._1() instanceof WarehouseCatalog);

@@ -27,7 +27,7 @@ final class SessionRules {
     extensions.injectParser(
         (session, parser) -> {
           StoreCheckpointFileManager.installAsDefault(session.sparkContext().hadoopConfiguration());
-          return HintRuleParser.wrapParser(session, parser);
+          return new HintRuleParser(session, parser);
         });
     createHintRules().forEach(rule -> extensions.injectHintResolutionRule(session -> rule));
     extensions.injectResolutionRule(InstallHintRules::new);

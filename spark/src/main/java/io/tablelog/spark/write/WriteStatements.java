@@ -128,6 +128,21 @@ public final class WriteStatements {
         : node;
   }
 
+  /**
+   * Returns whether {@code write} is the plan that {@code insertInto} builds without its options.
+   */
+  public static boolean lacksWriterOptions(LogicalPlan write) {
+    return write instanceof InsertIntoStatement insert
+        && insert.origin().line().isEmpty()
+        && insert.query().analyzed();
+  }
+
+  public static IllegalArgumentException createDroppedOptionsError(String tableName) {
+    return new IllegalArgumentException(
+        "Spark drops the options of insertInto for this name of the table; pass the name "
+            + tableName);
+  }
+
   /** Checks a parsed write, because Spark plans a dynamic overwrite without this clause. */
   public static void checkPartitionClause(LogicalPlan write, Map<String, String> options) {
     checkArgument(

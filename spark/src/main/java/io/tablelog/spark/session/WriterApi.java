@@ -1,4 +1,4 @@
-package io.tablelog.spark;
+package io.tablelog.spark.session;
 
 import java.util.function.Predicate;
 import org.apache.spark.sql.classic.DataFrameWriter;
@@ -6,7 +6,7 @@ import org.apache.spark.sql.classic.DataFrameWriterV2;
 import org.apache.spark.sql.classic.DataStreamWriter;
 
 /** Spark's writers. They build equal plans with different meanings, and mark none of them. */
-enum WriterApi {
+public enum WriterApi {
   WRITE(DataFrameWriter.class),
   WRITE_TO(DataFrameWriterV2.class),
   WRITE_STREAM(DataStreamWriter.class);
@@ -20,11 +20,11 @@ enum WriterApi {
   /**
    * Returns whether this writer is on the thread's stack. Under Spark Connect, no batch writer is.
    */
-  boolean isCaller() {
+  public boolean isCaller() {
     return isCaller(methodName -> true);
   }
 
-  boolean isCaller(Predicate<String> methodFilter) {
+  public boolean isCaller(Predicate<String> methodFilter) {
     return StackWalker.getInstance()
         .walk(
             frames ->
