@@ -276,10 +276,7 @@ final class CheckedTable {
             restore ->
                 loop.checkInvariant(
                     LongStream.rangeClosed(earlierHead, model.getHead().number())
-                        .anyMatch(
-                            head ->
-                                (version < incarnation || model.derivesFrom(head, version))
-                                    == restore.isEmpty()),
+                        .anyMatch(head -> model.derivesFrom(head, version) == restore.isEmpty()),
                     "P3: the restore that undid a commit is wrong",
                     version,
                     restore));
