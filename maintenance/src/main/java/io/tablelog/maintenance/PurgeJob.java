@@ -6,13 +6,16 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Streams;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.CommitOutcomeUnknownException;
+import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.LeaseClosedException;
+import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableDroppedException;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.client.TableUnavailableException;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.DeletedValues;
+import io.tablelog.core.cleanup.DroppedColumns;
 import io.tablelog.core.cleanup.ErasureBacklog;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.expression.Predicate;
@@ -44,9 +47,15 @@ final class PurgeJob {
    * A compaction or an export that began before the delete can still commit a copy of the row. A
    * second round erases what was committed while the first waited for their pins.
    */
-  private static final int ROUND_COUNT = 2;
+  private static final int MIN_ROUND_COUNT = 2;
+
+  /** A round is repeated if a restore has undone its rewrite. */
+  private static final int MAX_ROUND_COUNT = 5;
 
   private static final int MAX_REWRITE_ATTEMPT_COUNT = 4;
+
+  /** The head before a rewrite. */
+  private record RewriteStart(Table table, long version) {}
 
   private final Catalog catalog;
   private final String name;
@@ -57,6 +66,9 @@ final class PurgeJob {
   private long rewrittenFileCount;
   private long deletedObjectCount;
   private long busyPartitionCount;
+
+  /** Null if the last rewrite found no table. */
+  private @Nullable RewriteStart rewriteStart;
 
   PurgeJob(
       Catalog catalog,
@@ -87,28 +99,74 @@ final class PurgeJob {
         values = catalog.findDeletedValues(name, options, filter);
       }
     }
-    if (retention.compareTo(MAX_AWAITED_RETENTION) > 0) {
-      boolean isErased = eraseThrough(values.sequence());
-      // A checkpoint or a pin can keep values beyond the expiry of their versions.
-      Instant expiryTime =
-          values.expiryTime().isAfter(startTime)
-              ? values.expiryTime()
-              : catalog.getClock().instant().plus(retention);
-      return createResult(
-          values,
-          isErased,
-          isErased || hasDelay(ErasureDelay.Cause.DROPPED_TABLE) ? null : expiryTime);
+    return retention.compareTo(MAX_AWAITED_RETENTION) > 0
+        ? eraseExpiredValues(values, selection, retention)
+        : eraseAfterRetention(values, selection, retention);
+  }
+
+  private PurgeResult eraseExpiredValues(
+      DeletedValues initialValues, Predicate selection, Duration retention) {
+    DeletedValues values = initialValues;
+    boolean isErased = eraseThrough(values.sequence());
+    if (hasRestoredValues()) {
+      // The inputs of this rewrite are retained from now on.
+      rewriteFiles(selection);
+      values = catalog.findDeletedValues(name, options, filter);
+      isErased = false;
     }
-    boolean isErased = true;
-    for (int round = 0; round < ROUND_COUNT && isErased; round++) {
-      if (round > 0) {
-        rewriteFiles(selection);
-      }
+    // A checkpoint or a pin can keep values beyond the expiry of their versions.
+    Instant expiryTime =
+        values.expiryTime().isAfter(startTime)
+            ? values.expiryTime()
+            : catalog.getClock().instant().plus(retention);
+    return createResult(
+        values,
+        isErased,
+        isErased || hasDelay(ErasureDelay.Cause.DROPPED_TABLE) ? null : expiryTime);
+  }
+
+  private PurgeResult eraseAfterRetention(
+      DeletedValues values, Predicate selection, Duration retention) throws InterruptedException {
+    for (int round = 1; ; round++) {
       long sequence = readBacklog().erasableSequence();
       Thread.sleep(retention.toMillis());
-      isErased = awaitErasure(sequence);
+      boolean isErased = awaitErasure(sequence);
+      boolean isComplete = isErased && round >= MIN_ROUND_COUNT && !hasRestoredValues();
+      if (isComplete || !isErased || round == MAX_ROUND_COUNT) {
+        return createResult(values, isComplete, /* retainedUntil= */ null);
+      }
+      rewriteFiles(selection);
     }
-    return createResult(values, isErased, /* retainedUntil= */ null);
+  }
+
+  /**
+   * Returns whether a restore since the start of the last rewrite may have added a file with
+   * deleted rows or a dropped column. No restore can add one of that rewrite's inputs once erasure
+   * has passed it.
+   */
+  private boolean hasRestoredValues() {
+    RewriteStart start = rewriteStart;
+    if (start == null) {
+      return false;
+    }
+    try {
+      Snapshot head = start.table().getSnapshot();
+      return Streams.stream(start.table().readHistory(start.version(), head.getVersion()))
+          .filter(entry -> entry.kind() == HistoryEntry.Kind.RESTORE)
+          .anyMatch(
+              restore ->
+                  DroppedColumns.mayExistIn(head.getDefinition())
+                      || addsDeletedRows(start.table(), restore.version()));
+    } catch (TableDroppedException dropped) {
+      // The drop hides the history, and the dropped files are retained.
+      return true;
+    }
+  }
+
+  private static boolean addsDeletedRows(Table table, long version) {
+    return Streams.stream(table.readChanges(version - 1, version, Predicates.alwaysTrue()))
+        .flatMap(change -> change.addedFiles().stream())
+        .anyMatch(file -> file.getDeletedRowCount() > 0);
   }
 
   private Predicate matchAffectedPartitions() {
@@ -139,15 +197,16 @@ final class PurgeJob {
 
   private void runCompactor(Predicate selection) {
     try {
+      Table table = catalog.loadTable(name);
+      rewriteStart = new RewriteStart(table, table.getSnapshot().getVersion());
       CompactionResult result =
-          createCompactor
-              .apply(catalog.loadTable(name), selection)
-              .runPass(Compactor.DEFAULT_BUSY_TIMEOUT);
+          createCompactor.apply(table, selection).runPass(Compactor.DEFAULT_BUSY_TIMEOUT);
       rewrittenFileCount += result.removed().fileCount();
       busyPartitionCount = result.deferredPartitionCount();
     } catch (TableNotFoundException | TableDroppedException dropped) {
       // Cleanup erases a dropped table, and rejects a name that never was one.
       busyPartitionCount = 0;
+      rewriteStart = null;
     }
   }
 

@@ -10,6 +10,7 @@ import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.cleanup.DeletedValues;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
@@ -36,6 +37,9 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -146,6 +150,40 @@ class PurgeTest extends WarehouseTest {
 
     assertThat(listKeysWithSecret()).isEmpty();
     assertThat(users.getSnapshot().getRowCount()).isEqualTo(19);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 100})
+  void isCompleteOnlyIfNoRestoreHasUndoneItsLastRewrite(int restoreCount) throws Exception {
+    plantAndRemoveValue(Removal.DELETE);
+    AtomicInteger remainingCount = new AtomicInteger(restoreCount);
+    runAfterEachRewrite(
+        () -> {
+          if (remainingCount.getAndDecrement() > 0) {
+            users.restoreVersion(users.getSnapshot().getVersion() - 1);
+          }
+        });
+
+    PurgeResult result = purgeUsers(HAS_SECRET, NO_RETENTION);
+
+    assertThat(result.complete()).isEqualTo(restoreCount == 2);
+    assertThat(listKeysWithSecret().isEmpty()).isEqualTo(result.complete());
+  }
+
+  @Test
+  void isIncompleteIfTheDeletedRowsFileIsRestoredJustBeforeItExpires() throws Exception {
+    plantAndRemoveValue(Removal.DELETE);
+    long deleteVersion = users.getSnapshot().getVersion();
+    assertThat(purgeUsers(HAS_SECRET, CleanupOptions.DEFAULT).complete()).isFalse();
+    clockOffset = Duration.ofDays(9);
+    runBeforeFirstCleanup(() -> users.restoreVersion(deleteVersion));
+
+    PurgeResult result =
+        purgeUsers(HAS_SECRET, CleanupOptions.DEFAULT.withRetention(Duration.ofDays(8)));
+
+    assertThat(result.complete()).isFalse();
+    assertThat(result.rewrittenFileCount()).isEqualTo(1);
+    assertThat(result.retainedUntil()).isAfter(clock.instant().plus(Duration.ofDays(7)));
   }
 
   @Test
@@ -340,18 +378,38 @@ class PurgeTest extends WarehouseTest {
 
   /** The first cleanup pass of a purge stores its retention, after the search for values. */
   private void runBeforeFirstCleanup(Runnable action) {
+    runAfterCreation((key, bytes) -> key.equals("users/retention_1"), action);
+  }
+
+  /** Runs {@code action} before the purge learns that one of its compactions has committed. */
+  private void runAfterEachRewrite(Runnable action) {
+    runAfterCreation(
+        (key, bytes) ->
+            key.startsWith("users/log/")
+                && ObjectText.decodeObject(bytes).contains(DeletedValues.PURGE_OPERATION),
+        action);
+  }
+
+  /** Reopens the catalog. Hedged copies of a matching request wait for one run of the action. */
+  private void runAfterCreation(BiPredicate<String, byte[]> matchesObject, Runnable action) {
     ObjectStore warehouse = catalog.getObjectStore();
+    Map<String, CompletableFuture<?>> resultsByKey = new ConcurrentHashMap<>();
     ObjectStore intercepted =
         Reflection.newProxy(
             ObjectStore.class,
             (proxy, method, arguments) ->
                 method.getName().equals("createIfAbsent")
-                        && arguments[0].equals("users/retention_1")
-                    ? CompletableFuture.runAsync(action, task -> new Thread(task).start())
-                        .thenCompose(
-                            unused ->
-                                warehouse.createIfAbsent(
-                                    (String) arguments[0], (byte[]) arguments[1]))
+                        && matchesObject.test((String) arguments[0], (byte[]) arguments[1])
+                    ? resultsByKey
+                        .computeIfAbsent(
+                            (String) arguments[0],
+                            key ->
+                                warehouse
+                                    .createIfAbsent(key, (byte[]) arguments[1])
+                                    .whenCompleteAsync(
+                                        (result, failure) -> action.run(),
+                                        task -> new Thread(task).start()))
+                        .copy()
                     : method.invoke(warehouse, arguments));
     catalog = openCatalog(Catalog.builder().setObjectStore(intercepted), clock);
   }
