@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.VoidFunction2;
@@ -135,6 +136,18 @@ class ForeachBatchTest extends StreamFixture {
     long expectedVersion = getVersion("latest");
     runQuery(readInput(), ForeachBatchTest::replaceTable);
     assertThat(getVersion("latest")).isEqualTo(expectedVersion);
+  }
+
+  @Test
+  void keepsCommittedStateInTheReplayOfAReplacement() throws Exception {
+    runSql("CREATE TABLE users AS SELECT 1L AS id");
+    Supplier<Dataset<Row>> defineQuery =
+        () -> readInput().join(spark.table("users"), "id").dropDuplicates();
+    runQuery(defineQuery.get(), ForeachBatchTest::replaceTable);
+    deleteFromCheckpoint("commits/0");
+    runSql("INSERT INTO users VALUES (2)", "INSERT INTO input VALUES (2, 'b')");
+    runQuery(defineQuery.get(), ForeachBatchTest::replaceTable);
+    assertThat(queryRows("SELECT id FROM latest")).containsExactly("2");
   }
 
   private static void replaceTable(Dataset<Row> rows, long epoch) {
