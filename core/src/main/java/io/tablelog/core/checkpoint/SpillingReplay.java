@@ -30,7 +30,6 @@ final class SpillingReplay {
 
   private static final int MIN_TAIL_PART_COUNT = 4;
   private static final long MAX_TAIL_BYTE_COUNT = 128 << 20;
-  private static final int MIN_READ_AHEAD_COUNT = 2;
 
   private final LogReader log;
   private final PartStore parts;
@@ -38,8 +37,6 @@ final class SpillingReplay {
   private final long maxTailByteCount;
   private TableState state;
   private long tailRecordCount;
-  private long recentObjectByteCount = 1;
-  private int readAheadCount = MIN_READ_AHEAD_COUNT;
 
   /**
    * @param publishedSequence the sequence of the newest published checkpoint. Private checkpoints
@@ -64,9 +61,8 @@ final class SpillingReplay {
     return log.visitRange(
             1,
             state.getSequence(),
-            () -> readAheadCount,
+            maxTailByteCount,
             file -> {
-              adjustReadAhead(file);
               file.getEntries()
                   .forEach(
                       entry ->
@@ -87,14 +83,13 @@ final class SpillingReplay {
 
   /** Applies the log objects through {@code sequence}. */
   CompletableFuture<TableState> replayLog(long sequence) {
-    return log.visitRange(state.getSequence() + 1, sequence, () -> readAheadCount, this::applyFile)
+    return log.visitRange(state.getSequence() + 1, sequence, maxTailByteCount, this::applyFile)
         .thenApply(unused -> state);
   }
 
   private CompletableFuture<Boolean> applyFile(LogFile file) {
     state = state.applyLogFile(file);
     tailRecordCount += file.body().getRecordsCount();
-    adjustReadAhead(file);
     boolean isFull =
         state.tail().getByteCount() + BYTES_PER_RECORD * tailRecordCount >= maxTailByteCount;
     return isFull && state.getSequence() < publishedSequence
@@ -124,18 +119,6 @@ final class SpillingReplay {
                       .addAllObsoleteKeys(obsoleteKeys)
                       .build());
             });
-  }
-
-  /** Sizes the read-ahead so that objects like the recent ones take as much memory as the tail. */
-  private void adjustReadAhead(LogFile file) {
-    long byteCount = file.byteCount() + (long) BYTES_PER_RECORD * file.body().getRecordsCount();
-    recentObjectByteCount = Math.max(byteCount, recentObjectByteCount - recentObjectByteCount / 16);
-    readAheadCount =
-        (int)
-            Longs.constrainToRange(
-                maxTailByteCount / recentObjectByteCount,
-                MIN_READ_AHEAD_COUNT,
-                Math.min(readAheadCount + 1, LogReader.READ_AHEAD_COUNT));
   }
 
   private boolean rebaseState(CheckpointManifest manifest) {

@@ -49,7 +49,7 @@ public final class LogCache {
     files.put(new Key(table, file.getSequence(), true), new LogFile(header, file.checksum(), 0));
   }
 
-  private static int estimateHeapBytes(LogFile file) {
+  static int estimateHeapBytes(LogFile file) {
     return BYTES_PER_OBJECT + file.byteCount() + BYTES_PER_RECORD * file.body().getRecordsCount();
   }
 }

@@ -16,13 +16,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one table's log objects through a cache. Absence is never cached. Thread-safe. */
 public final class LogReader {
-  public static final int READ_AHEAD_COUNT = 128;
+  private static final long READ_AHEAD_BYTE_COUNT = 16 << 20;
 
   /** The order of publication. The replacement of a damaged baseline may keep its sequence. */
   public static final Comparator<Baseline> BASELINE_ORDER =
@@ -146,23 +145,32 @@ public final class LogReader {
       long firstSequence,
       long lastSequence,
       Function<LogFile, CompletableFuture<Boolean>> visitor) {
-    return visitRange(firstSequence, lastSequence, () -> READ_AHEAD_COUNT, visitor);
+    return visitRange(firstSequence, lastSequence, READ_AHEAD_BYTE_COUNT, visitor);
   }
 
-  /** Like the other form, but holds at most {@code readAheadCount} objects, which may vary. */
+  /** Like the other form, but reads ahead about {@code readAheadByteCount} bytes of heap. */
   public CompletableFuture<Void> visitRange(
       long firstSequence,
       long lastSequence,
-      IntSupplier readAheadCount,
+      long readAheadByteCount,
       Function<LogFile, CompletableFuture<Boolean>> visitor) {
     Queue<CompletableFuture<LogFile>> window = new ArrayDeque<>();
+    ReadAhead readAhead = new ReadAhead(readAheadByteCount);
     long[] nextSequence = {firstSequence};
     return Futures.repeatStep(
         () -> {
-          while (window.size() < readAheadCount.getAsInt() && nextSequence[0] <= lastSequence) {
+          while (window.size() < readAhead.getObjectCount() && nextSequence[0] <= lastSequence) {
             window.add(readFile(nextSequence[0]++));
           }
-          return window.isEmpty() ? completedFuture(false) : window.remove().thenCompose(visitor);
+          return window.isEmpty()
+              ? completedFuture(false)
+              : window
+                  .remove()
+                  .thenCompose(
+                      file -> {
+                        readAhead.recordObject(file);
+                        return visitor.apply(file);
+                      });
         });
   }
 
