@@ -63,4 +63,4 @@ The simultaneous burst misses a p99 of 2 s, because 300 requests need several pa
 ## Mixed releases
 
 The first release ignores offers and receipts, and never reads a slot, so it cannot land a copy. Neither release makes room for the other's direct writers,
-which may time out beside a server that is never idle. Keeping `log_yield` for the length of an upgrade was not worth a second mechanism.
+which may time out beside a server that is never idle. Keeping `log_yield` for the length of an upgrade was not worth a second mechanism at first, but [servers now honor it](bug-log-old-direct-writers-starve.md).
