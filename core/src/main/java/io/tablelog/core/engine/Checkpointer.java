@@ -63,6 +63,7 @@ final class Checkpointer {
   private final StateLoader loader;
   private final PartStore parts;
   private final EngineSettings settings;
+  private final StateMemory memory;
   private final Scheduler scheduler;
   private final Function<LogRecord, CompletableFuture<CommitResponse>> committer;
 
@@ -79,13 +80,14 @@ final class Checkpointer {
       LogReader log,
       StateLoader loader,
       PartStore parts,
-      EngineSettings settings,
+      EngineResources resources,
       Function<LogRecord, CompletableFuture<CommitResponse>> committer) {
     this.follower = follower;
     this.log = log;
     this.loader = loader;
     this.parts = parts;
-    this.settings = settings;
+    this.settings = resources.settings();
+    this.memory = resources.stateMemory();
     this.scheduler = parts.getScheduler();
     this.committer = committer;
     this.nextAttemptNanos = scheduler.getNanoTime();
@@ -254,8 +256,11 @@ final class Checkpointer {
     return verified
         .thenCompose(
             unused ->
-                CheckpointWriter.writeCheckpoint(
-                    state, new PartWriter(parts, upload), mode == Mode.COMPACTING))
+                memory.limitCheckpoint(
+                    state.tail().getByteCount(),
+                    () ->
+                        CheckpointWriter.writeCheckpoint(
+                            state, new PartWriter(parts, upload), mode == Mode.COMPACTING)))
         .thenApply(Optional::of);
   }
 

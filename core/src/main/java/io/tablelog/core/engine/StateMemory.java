@@ -6,10 +6,12 @@ import com.google.common.collect.Lists;
 import io.tablelog.core.head.OldStateMemory;
 import io.tablelog.core.part.LoadLimiter;
 import io.tablelog.core.part.LoadPriority;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,6 +27,9 @@ final class StateMemory {
   /** The size of a tail is unknown before it is loaded. This one triggers a checkpoint. */
   private static final long BYTES_PER_LOAD = EngineSettings.createDefault().checkpointByteCount();
 
+  /** A checkpoint holds the tail's files sorted, merged and encoded. */
+  private static final int CHECKPOINT_BYTES_PER_TAIL_BYTE = 4;
+
   /** The growth between two checks, as a fraction of the limit. A check visits every engine. */
   private static final int CHECKS_PER_LIMIT = 16;
 
@@ -37,6 +42,7 @@ final class StateMemory {
   private final Scheduler scheduler;
   private final Map<String, TableEngine> engines;
   private final LoadLimiter loads;
+  private final LoadLimiter checkpoints;
   private final OldStateMemory oldStates;
   private final AtomicLong uncheckedByteCount = new AtomicLong();
   private volatile boolean mayExceedLimit;
@@ -48,6 +54,7 @@ final class StateMemory {
     this.scheduler = scheduler;
     this.engines = engines;
     this.loads = new LoadLimiter(maxByteCount);
+    this.checkpoints = new LoadLimiter(maxByteCount / 4);
     this.oldStates = new OldStateMemory(maxByteCount / 2);
   }
 
@@ -59,8 +66,8 @@ final class StateMemory {
   }
 
   /**
-   * Starts the first {@code load} of a table once other loads and reads leave room for it. Retries
-   * of failed loads leave room for other tables.
+   * Starts the first {@code load} of a table once other loads and requests leave room for it.
+   * Retries of failed loads leave room for other tables.
    */
   CompletableFuture<Void> limitLoad(boolean isRetry, Supplier<CompletableFuture<Void>> load) {
     return loads.runLoad(
@@ -69,6 +76,17 @@ final class StateMemory {
         isRetry ? LoadPriority.BULK : LoadPriority.INTERACTIVE,
         scheduler,
         urgency -> awaitMemory().thenCompose(unused -> load.get()));
+  }
+
+  /** Starts {@code write}, for a tail of {@code tailByteCount}, once others leave room for it. */
+  <T> CompletableFuture<T> limitCheckpoint(
+      long tailByteCount, Supplier<CompletableFuture<T>> write) {
+    return checkpoints.runLoad(
+        new Object(),
+        CHECKPOINT_BYTES_PER_TAIL_BYTE * tailByteCount,
+        LoadPriority.INTERACTIVE,
+        scheduler,
+        urgency -> write.get());
   }
 
   /** Records that an engine's state has grown by {@code byteCount}, which may be negative. */
@@ -82,8 +100,8 @@ final class StateMemory {
   }
 
   /**
-   * A table cannot be discarded during a read, so over the limit this waits for the current reads.
-   * It ignores later ones, or busy tables would keep all others from loading.
+   * A table cannot be discarded during a request or a checkpoint, so over the limit this waits for
+   * the current ones. It waits for later ones only if the excess is not due to a single table.
    */
   private CompletableFuture<Void> awaitMemory() {
     if (mayExceedLimit) {
@@ -92,21 +110,47 @@ final class StateMemory {
     if (!mayExceedLimit) {
       return completedFuture(null);
     }
-    CompletableFuture<Void> reads =
+    CompletableFuture<Void> finished = new CompletableFuture<>();
+    Scheduler.Cancellable timer =
+        scheduler.scheduleTask(READ_WAIT_TIMEOUT, () -> finished.complete(null));
+    var unused =
+        Futures.repeatStep(() -> freeMemory().thenApply(repeats -> repeats && !finished.isDone()))
+            .whenComplete((freed, failure) -> finished.complete(null));
+    return finished.thenRun(
+        () -> {
+          timer.cancelTask();
+          enforceLimit();
+        });
+  }
+
+  /** Yields whether it had to wait, and the tables besides the largest still exceed the limit. */
+  private CompletableFuture<Boolean> freeMemory() {
+    CompletableFuture<Void> work =
         CompletableFuture.allOf(
             engines.values().stream()
                 .filter(engine -> engine.estimateStateBytes() > 0)
-                .flatMap(engine -> engine.listPendingReads().stream())
+                .map(StateMemory::awaitCurrentWork)
                 .toArray(CompletableFuture<?>[]::new));
-    Scheduler.Cancellable timer =
-        scheduler.scheduleTask(READ_WAIT_TIMEOUT, () -> reads.complete(null));
-    return reads
-        .exceptionally(failure -> null)
-        .thenRun(
-            () -> {
-              timer.cancelTask();
-              enforceLimit();
-            });
+    if (work.isDone()) {
+      return completedFuture(false);
+    }
+    return work.thenApplyAsync(
+        unused -> {
+          enforceLimit();
+          LongSummaryStatistics byteCounts =
+              engines.values().stream()
+                  .mapToLong(TableEngine::estimateStateBytes)
+                  .summaryStatistics();
+          return byteCounts.getSum() - byteCounts.getMax() > maxByteCount;
+        },
+        scheduler);
+  }
+
+  /** A commit may start a checkpoint. The future never fails. */
+  private static CompletableFuture<Void> awaitCurrentWork(TableEngine engine) {
+    return CompletableFuture.allOf(
+            engine.listPendingOperations().toArray(CompletableFuture<?>[]::new))
+        .thenCompose(unused -> engine.awaitCheckpoint());
   }
 
   /** Frees the least recently used tables first, and their recent versions before any head. */

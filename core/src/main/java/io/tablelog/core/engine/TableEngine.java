@@ -41,7 +41,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -75,8 +74,7 @@ public final class TableEngine implements TableBackend {
   private final SnapshotReader reader;
   private final String serverAddress;
   private final boolean server;
-  private final AtomicInteger pendingCount = new AtomicInteger();
-  private final Set<CompletableFuture<?>> pendingReads = ConcurrentHashMap.newKeySet();
+  private final Set<CompletableFuture<?>> pendingOperations = ConcurrentHashMap.newKeySet();
   private final AtomicLong reportedByteCount = new AtomicLong();
   private final AtomicBoolean hasStartedIdleCheckpoint = new AtomicBoolean();
   private volatile long lastUseNanos;
@@ -113,7 +111,7 @@ public final class TableEngine implements TableBackend {
     history = new HistoryChecker(follower, probe, versions, log, parts);
     reader = new SnapshotReader(follower, probe, versions, log);
     checkpointer =
-        new Checkpointer(follower, log, loader, parts, settings, this::commitCheckpointRecord);
+        new Checkpointer(follower, log, loader, parts, resources, this::commitCheckpointRecord);
     commitLoop =
         new CommitLoop(
             store,
@@ -284,7 +282,7 @@ public final class TableEngine implements TableBackend {
                 .submitCommit(createCheckpointRequest(record))
                 .thenCompose(response -> probe.confirmHead().thenApply(head -> response));
     return serveRequest(
-        new Checkpointer(follower, log, loader, parts, resources.settings(), commitAndFollow)
+        new Checkpointer(follower, log, loader, parts, resources, commitAndFollow)
             ::compactAndPublish);
   }
 
@@ -324,8 +322,8 @@ public final class TableEngine implements TableBackend {
     return awaitCheckpoint();
   }
 
-  List<CompletableFuture<?>> listPendingReads() {
-    return List.copyOf(pendingReads);
+  List<CompletableFuture<?>> listPendingOperations() {
+    return List.copyOf(pendingOperations);
   }
 
   long getLastUseNanos() {
@@ -362,7 +360,7 @@ public final class TableEngine implements TableBackend {
   }
 
   boolean isIdleFor(Duration timeout) {
-    return pendingCount.get() == 0
+    return pendingOperations.isEmpty()
         && !commitLoop.isPollingInbox()
         && awaitCheckpoint().isDone()
         && scheduler.getNanoTime() - lastUseNanos >= timeout.toNanos();
@@ -431,14 +429,9 @@ public final class TableEngine implements TableBackend {
     }
   }
 
-  @SuppressWarnings("CollectionUndefinedEquality") // Futures are compared by identity.
   private <T> CompletableFuture<T> serveRead(
       RequestContext context, Function<ReadExecution<T>, CompletableFuture<T>> read) {
-    CompletableFuture<T> response =
-        serveRequest(() -> ReadExecution.runRead(name, context, resources, read));
-    pendingReads.add(response);
-    var unused = response.whenComplete((result, failure) -> pendingReads.remove(response));
-    return response;
+    return serveRequest(() -> ReadExecution.runRead(name, context, resources, read));
   }
 
   private <T> CompletableFuture<T> serveRequest(Supplier<CompletableFuture<T>> operation) {
@@ -446,13 +439,16 @@ public final class TableEngine implements TableBackend {
     return trackOperation(operation);
   }
 
+  @SuppressWarnings("CollectionUndefinedEquality") // Futures are compared by identity.
   private <T> CompletableFuture<T> trackOperation(Supplier<CompletableFuture<T>> operation) {
-    pendingCount.incrementAndGet();
+    CompletableFuture<Void> ended = new CompletableFuture<>();
+    pendingOperations.add(ended);
     return Futures.callOperation(operation)
         .handle(
             (result, failure) -> {
-              pendingCount.decrementAndGet();
+              pendingOperations.remove(ended);
               reportGrowth();
+              ended.complete(null);
               if (failure != null) {
                 throw translateFailure(Futures.unwrapFailure(failure));
               }

@@ -28,6 +28,7 @@ import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.message.Accepted;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.part.PartCache;
@@ -43,11 +44,14 @@ import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.PrefixedObjectStore;
 import io.tablelog.storage.StorageException;
+import io.tablelog.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -208,6 +212,47 @@ class StateMemoryTest {
   }
 
   @Test
+  void loadsNoTableWhileCommitsKeepTooManyStates() {
+    CompletableFuture<Void> writeDelay = new CompletableFuture<>();
+    EnginePool server = startServerWithDelayedWrites("/log/", writeDelay, new HashSet<>());
+    List<CompletableFuture<CommitResponse>> responses = startCommits(server);
+
+    assertThat(sumTailBytes(server)).isLessThan(MAX_STATE_BYTE_COUNT);
+
+    writeDelay.complete(null);
+    assertThat(awaitResult(Futures.collectResults(responses)))
+        .allMatch(CommitResponse::hasAccepted);
+  }
+
+  @Test
+  void keepsItsLimitWhileCommitsOutlastTheWaitOfLoads() throws Exception {
+    EnginePool server =
+        startServerWithDelayedWrites("/log/", new CompletableFuture<>(), new HashSet<>());
+    var unused = startCommits(server);
+
+    scheduler.runFor(StateMemory.READ_WAIT_TIMEOUT.multipliedBy(TABLE_NAMES.size()));
+
+    KnownBugs.expectFailure(
+        "log-commits-to-cold-tables-exhaust-heap",
+        () -> assertThat(sumTailBytes(server)).isLessThan(MAX_STATE_BYTE_COUNT));
+  }
+
+  @Test
+  void writesOneLargeCheckpointAtATime() {
+    CompletableFuture<Void> writeDelay = new CompletableFuture<>();
+    Set<String> writtenTables = new HashSet<>();
+    EnginePool server = startServerWithDelayedWrites("/metadata/", writeDelay, writtenTables);
+    List<CompletableFuture<Boolean>> checkpoints =
+        Stream.of("t0", "t1").map(name -> server.getEngine(name).writeCheckpoint()).toList();
+    scheduler.runFor(Duration.ofMillis(100));
+
+    assertThat(writtenTables).hasSize(1);
+
+    writeDelay.complete(null);
+    assertThat(awaitResult(Futures.collectResults(checkpoints))).containsOnly(true);
+  }
+
+  @Test
   void loadsATableAlthoughScansOfOthersNeverEnd() {
     EnginePool server = startServer(MAX_STATE_BYTE_COUNT);
     List<CompletableFuture<ReadResponse>> scans = startScans(server, new CompletableFuture<>());
@@ -244,6 +289,40 @@ class StateMemoryTest {
       scheduler.runFor(Duration.ofMillis(100));
     }
     return scans;
+  }
+
+  /** Writes all tables. The server's writes of keys with {@code keyPart} wait for {@code delay}. */
+  private EnginePool startServerWithDelayedWrites(
+      String keyPart, CompletableFuture<Void> delay, Set<String> writtenTables) {
+    EnginePool writer = startServer(Long.MAX_VALUE);
+    TABLE_NAMES.forEach(name -> writeTable(writer, name));
+    return startServer(
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              if (!method.getName().matches("createIfAbsent|putObject")
+                  || !arguments[0].toString().contains(keyPart)) {
+                return method.invoke(store, arguments);
+              }
+              String key = (String) arguments[0];
+              byte[] bytes = (byte[]) arguments[1];
+              writtenTables.add(key.substring(0, key.indexOf('/')));
+              return method.getName().equals("putObject")
+                  ? delay.thenCompose(unused -> store.putObject(key, bytes))
+                  : delay.thenCompose(unused -> store.createIfAbsent(key, bytes));
+            }),
+        MAX_STATE_BYTE_COUNT);
+  }
+
+  private List<CompletableFuture<CommitResponse>> startCommits(EnginePool server) {
+    List<CompletableFuture<CommitResponse>> responses = new ArrayList<>();
+    for (String name : TABLE_NAMES) {
+      CommitRequest.Builder request = CommitRequest.newBuilder().setTable(name);
+      request.getRecordBuilder().getOpenLeaseBuilder().setTimeoutMs(60_000);
+      responses.add(server.submitCommit(request.build()));
+      scheduler.runFor(Duration.ofMillis(100));
+    }
+    return responses;
   }
 
   private void repeatLoad(EnginePool server, String name) {
