@@ -44,10 +44,8 @@ final class DefinitionChecks {
         Stream.concat(
                 written.getFieldsById().values().stream()
                     .filter(field -> !keepsChange(field, base, written, current.getSchema())),
-                base.getFieldsById().values().stream()
-                    .filter(
-                        field ->
-                            isRequired(current.getSchema(), field) && !isRequired(written, field)))
+                current.getSchema().getFieldsById().values().stream()
+                    .filter(field -> mayLackRequiredValue(field, written, current.getSchema())))
             .findFirst()
             .map(
                 field ->
@@ -81,7 +79,6 @@ final class DefinitionChecks {
       return hasType(base, field) || hasType(current, field);
     }
     return hasType(current, field)
-        && (!field.nullable() || !isRequired(current, field))
         && current.getField(field.id()).name().equals(field.name())
         && current.getParentId(field.id()) == written.getParentId(field.id());
   }
@@ -98,7 +95,10 @@ final class DefinitionChecks {
         .isPresent();
   }
 
-  private static boolean isRequired(Schema schema, Field field) {
-    return schema.findField(field.id()).filter(same -> !same.nullable()).isPresent();
+  private static boolean mayLackRequiredValue(Field field, Schema written, Schema current) {
+    int parentId = current.getParentId(field.id());
+    return !field.nullable()
+        && (parentId == Schema.ROOT_ID || written.findField(parentId).isPresent())
+        && written.findField(field.id()).map(Field::nullable).orElse(true);
   }
 }

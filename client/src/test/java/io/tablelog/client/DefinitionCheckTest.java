@@ -26,6 +26,7 @@ import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.schema.DecimalType;
+import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
@@ -427,6 +428,23 @@ class DefinitionCheckTest extends InterceptedFixture {
       }
 
       assertThat(write.advanceReadVersion()).flatMap(Change::addedFiles).hasSize(1);
+    }
+  }
+
+  @Test
+  void refusesFilesThatLackARequiredMemberOfTheirNewStruct() {
+    try (Transaction write = table.beginTransaction()) {
+      write.setSchemaChanges(
+          addColumn("x", Schema.parseText("x struct<a int>").getField("x").type()));
+      addFiles(write, "a", 1);
+      other.alterTable(
+          addColumn("x", Schema.parseText("x struct<a int, b int not null>").getField("x").type()));
+      write.advanceReadVersion();
+      write.setSchemaChanges();
+
+      assertThatThrownBy(write::commitWithoutBatchId)
+          .isInstanceOf(CommitConflictException.class)
+          .hasMessageContaining("'b'");
     }
   }
 }
