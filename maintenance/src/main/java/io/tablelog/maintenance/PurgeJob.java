@@ -157,7 +157,7 @@ final class PurgeJob {
               restore ->
                   DroppedColumns.mayExistIn(head.getDefinition())
                       || addsDeletedRows(start.table(), restore.version()));
-    } catch (TableDroppedException dropped) {
+    } catch (TableNotFoundException | TableDroppedException dropped) {
       // The drop hides the history, and the dropped files are retained.
       return true;
     }

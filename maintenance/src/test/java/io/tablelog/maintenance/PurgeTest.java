@@ -171,6 +171,17 @@ class PurgeTest extends WarehouseTest {
   }
 
   @Test
+  void reportsItsResultIfTheTableIsDroppedAfterTheRewrite() throws Exception {
+    plantAndRemoveValue(Removal.DELETE);
+    runAfterEachRewrite(() -> catalog.dropTable("users"));
+
+    PurgeResult result = purgeUsers(HAS_SECRET, CleanupOptions.DEFAULT);
+
+    assertThat(result.complete()).isFalse();
+    assertThat(listKeysWithSecret()).isNotEmpty();
+  }
+
+  @Test
   void isIncompleteIfTheDeletedRowsFileIsRestoredJustBeforeItExpires() throws Exception {
     plantAndRemoveValue(Removal.DELETE);
     long deleteVersion = users.getSnapshot().getVersion();
