@@ -3,6 +3,7 @@ package io.tablelog.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Map;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,6 +39,17 @@ class InsertIntoTest extends SparkFixture {
     SparkSession.clearActiveSession();
     spark.range(5, 6).write().mode("append").saveAsTable("t");
     assertThat(queryRows("TABLE t")).containsExactlyInAnyOrder("0", "1", "2", "5");
+  }
+
+  @Test
+  void streamsToTheDefaultCatalogWithoutAnActiveSession() throws Exception {
+    runSql("CREATE TABLE output (id BIGINT)", "CREATE TEMPORARY VIEW v AS TABLE output");
+    var input = spark.readStream().table("t");
+    SparkSession.clearActiveSession();
+    runStream(input, "output", "checkpoint", Map.of());
+    assertThatThrownBy(() -> runStream(input, "v", "unused", Map.of()))
+        .hasMessageContaining("doesn't support streaming write");
+    assertThat(queryRows("TABLE output")).containsExactlyInAnyOrder("0", "1", "2");
   }
 
   @Test

@@ -62,10 +62,16 @@ final class HintRuleParser implements ParserInterface {
   public Seq<String> parseMultipartIdentifier(String text) throws ParseException {
     InstallHintRules.installRules(session);
     Seq<String> nameParts = delegate.parseMultipartIdentifier(text);
-    return !SparkSession.getActiveSession().contains(session)
-            && WriterApi.WRITE.isCaller(Set.of("insertIntoCommand", "saveAsTableCommand")::contains)
+    return !SparkSession.getActiveSession().contains(session) && isWriteTarget(nameParts)
         ? session.withActive(() -> qualifyName(nameParts))
         : nameParts;
+  }
+
+  /** The name of a temporary view stays as it is for {@code toTable}, which refuses it. */
+  private boolean isWriteTarget(Seq<String> nameParts) {
+    return WriterApi.WRITE.isCaller(Set.of("insertIntoCommand", "saveAsTableCommand")::contains)
+        || (WriterApi.WRITE_STREAM.isCaller("toTable"::equals)
+            && !session.sessionState().catalog().isTempView(nameParts));
   }
 
   /**
