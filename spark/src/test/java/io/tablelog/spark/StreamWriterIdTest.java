@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.commons.io.FileUtils;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -269,6 +270,21 @@ class StreamWriterIdTest extends StreamFixture {
     runStream(first, "output", "first", Map.of());
     assertThatThrownBy(() -> runStream(first.union(second), "output", "second", Map.of()))
         .hasMessageContaining(RERUN_ERROR);
+  }
+
+  @Test
+  void followsAConstantThroughAJoinAndARename() throws Exception {
+    Function<String, Dataset<Row>> defineQuery =
+        tag ->
+            readInput()
+                .select("id")
+                .join(spark.range(2).withColumn("tag", functions.lit(tag)), "id")
+                .withColumnRenamed("tag", "p");
+    runStream(defineQuery.apply("a"), "output", "first", Map.of());
+    runStream(defineQuery.apply("b"), "output", "second", Map.of());
+    assertThatThrownBy(() -> runStream(defineQuery.apply("a"), "output", "third", Map.of()))
+        .hasMessageContaining(RERUN_ERROR);
+    assertOutput("1", "1");
   }
 
   @Test

@@ -1,22 +1,30 @@
 package io.tablelog.spark.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import io.tablelog.spark.convert.Seqs;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Cast;
+import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.plans.InnerLike;
+import org.apache.spark.sql.catalyst.plans.JoinType;
+import org.apache.spark.sql.catalyst.plans.LeftOuter$;
+import org.apache.spark.sql.catalyst.plans.RightOuter$;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Union;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.streaming.OutputMode;
 import org.apache.spark.sql.types.IntegralType;
@@ -54,51 +62,96 @@ final class QueryFingerprints {
       return List.of();
     }
     LogicalPlan input = query.logicalPlan().children().head();
-    Set<String> outputNames = Seqs.stream(input.output()).map(Attribute::name).collect(toSet());
-    return listFingerprints(query, input, outputNames, Map.of())
+    return listBranches(input).stream()
+        .flatMap(
+            branch -> {
+              Map<String, Object> constants = new TreeMap<>();
+              for (Attribute column : CollectionConverters.asJava(input.output())) {
+                branch
+                    .findValue(column)
+                    .ifPresent(value -> constants.put(Ascii.toLowerCase(column.name()), value));
+              }
+              return SourceDescriptions.describeSource(query, branch.leaf())
+                  .map(
+                      source ->
+                          new Fingerprint(
+                              hashText(source), hashText(constants.keySet()), hashText(constants)));
+            })
         .distinct()
         .sorted(Comparator.comparing(Fingerprint::formatText))
         .toList();
   }
 
-  /** {@code outerConstants} are those of the ancestors of {@code node}. */
-  private static Stream<Fingerprint> listFingerprints(
-      StreamExecution query,
-      LogicalPlan node,
-      Set<String> outputNames,
-      Map<String, Object> outerConstants) {
-    Map<String, Object> constants = new TreeMap<>(outerConstants);
-    for (Expression expression : CollectionConverters.asJava(node.expressions())) {
-      if (expression instanceof Alias alias && outputNames.contains(alias.name())) {
-        findConstant(alias.child()).forEach(value -> constants.putIfAbsent(alias.name(), value));
+  /** The columns that are constant in all rows which derive from {@code leaf}. */
+  private record Branch(LogicalPlan leaf, Map<ExprId, Object> constants) {
+    /** Omits dates, timestamps and fractions, which usually hold the time of the run. */
+    Optional<Object> findValue(Expression expression) {
+      if (!(expression.dataType() instanceof StringType
+          || expression.dataType() instanceof IntegralType)) {
+        return Optional.empty();
+      } else if (expression instanceof Cast cast) {
+        return findValue(cast.child());
+      } else if (expression instanceof Attribute column) {
+        return Optional.ofNullable(constants.get(column.exprId()));
+      }
+      return expression instanceof Literal literal
+          ? Optional.ofNullable(literal.value())
+          : Optional.empty();
+    }
+  }
+
+  private static List<Branch> listBranches(LogicalPlan node) {
+    if (node.children().isEmpty()) {
+      return List.of(new Branch(node, Map.of()));
+    }
+    List<List<Branch>> inputs =
+        Seqs.stream(node.children()).map(QueryFingerprints::listBranches).toList();
+    Map<ExprId, Object> sharedConstants = new HashMap<>();
+    for (int index = 0; index < inputs.size(); index++) {
+      if (node instanceof Join join && isInEveryRow(join.joinType(), index)) {
+        Map<ExprId, Object> common = new HashMap<>(inputs.get(index).get(0).constants());
+        inputs
+            .get(index)
+            .forEach(branch -> common.entrySet().retainAll(branch.constants().entrySet()));
+        sharedConstants.putAll(common);
       }
     }
-    return Stream.concat(
-        SourceDescriptions.describeSource(query, node)
-            .map(
-                source ->
-                    new Fingerprint(
-                        hashText(source), hashText(constants.keySet()), hashText(constants))),
-        Seqs.stream(node.children())
-            .flatMap(child -> listFingerprints(query, child, outputNames, constants)));
+    List<Branch> branches = new ArrayList<>();
+    for (int index = 0; index < inputs.size(); index++) {
+      for (Branch input : inputs.get(index)) {
+        branches.add(applyOperator(node, node.children().apply(index), input, sharedConstants));
+      }
+    }
+    return branches;
+  }
+
+  private static boolean isInEveryRow(JoinType type, int childIndex) {
+    return type instanceof InnerLike
+        || type.equals(childIndex == 0 ? LeftOuter$.MODULE$ : RightOuter$.MODULE$);
+  }
+
+  private static Branch applyOperator(
+      LogicalPlan node, LogicalPlan child, Branch input, Map<ExprId, Object> sharedConstants) {
+    Map<ExprId, Object> constants = new HashMap<>(sharedConstants);
+    if (node instanceof Union) {
+      for (int index = 0; index < node.output().size(); index++) {
+        ExprId column = node.output().apply(index).exprId();
+        input
+            .findValue(child.output().apply(index))
+            .ifPresent(value -> constants.put(column, value));
+      }
+      return new Branch(input.leaf(), constants);
+    }
+    constants.putAll(input.constants());
+    for (Expression expression : CollectionConverters.asJava(node.expressions())) {
+      if (expression instanceof Alias alias) {
+        input.findValue(alias.child()).ifPresent(value -> constants.put(alias.exprId(), value));
+      }
+    }
+    return new Branch(input.leaf(), constants);
   }
 
   private static String hashText(Object value) {
     return Hashing.sha256().hashString(value.toString(), UTF_8).toString().substring(0, 16);
-  }
-
-  /** Omits dates, timestamps and fractions, which usually hold the time of the run. */
-  private static Stream<Object> findConstant(Expression expression) {
-    if (expression instanceof Cast cast) {
-      return isStringOrInteger(cast) ? findConstant(cast.child()) : Stream.empty();
-    }
-    return expression instanceof Literal literal && isStringOrInteger(literal)
-        ? Stream.ofNullable(literal.value())
-        : Stream.empty();
-  }
-
-  private static boolean isStringOrInteger(Expression expression) {
-    return expression.dataType() instanceof StringType
-        || expression.dataType() instanceof IntegralType;
   }
 }
