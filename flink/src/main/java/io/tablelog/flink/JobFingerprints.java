@@ -15,7 +15,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.flink.api.connector.source.Boundedness;
@@ -54,6 +56,13 @@ final class JobFingerprints {
   /** A SQL source has the partition directories that existed when it was planned. */
   private static final Pattern PARTITION_PATH = Pattern.compile("(.*?)((?:/[^/=]+=[^/]*)*)/?");
 
+  /** One directory can have several schemes, such as s3 and s3a, or none. */
+  private static final Pattern SCHEME = Pattern.compile("^[\\w+.-]+:(//)?");
+
+  /** The sources of SQL's VALUES and of an empty table, which unrelated jobs have in common. */
+  private static final Pattern PLACEHOLDER_CLASS =
+      Pattern.compile("org\\.apache\\.flink\\..*\\.(ValuesInputFormat|CollectionInputFormat)");
+
   private JobFingerprints() {}
 
   /** The hash of a sink's uid with a path, a topic or serialized operators. */
@@ -69,6 +78,8 @@ final class JobFingerprints {
   static Optional<Fingerprint> computeFingerprint(DataStream<?> stream, Transformation<?> writer) {
     Map<String, List<String>> partitionsByName = new TreeMap<>();
     List<String> logicHashes = new ArrayList<>();
+    Set<String> unknownSourceHashes = new TreeSet<>();
+    int sourceCount = 0;
     boolean hasUnknownSource = false;
     for (Transformation<?> node : writer.getInputs().get(0).getTransitivePredecessors()) {
       // Whether the SQL sink adds an exchange depends on the parallelism.
@@ -84,8 +95,10 @@ final class JobFingerprints {
       if (logic.hasLiveInputClass && source.getBoundedness() != Boundedness.BOUNDED) {
         return Optional.empty();
       }
+      sourceCount++;
       for (Path path : logic.paths) {
-        Matcher parts = PARTITION_PATH.matcher(path.toUri().toASCIIString());
+        Matcher parts =
+            PARTITION_PATH.matcher(SCHEME.matcher(path.toUri().toASCIIString()).replaceFirst(""));
         checkState(parts.matches());
         partitionsByName
             .computeIfAbsent(parts.group(1), name -> new ArrayList<>())
@@ -100,7 +113,11 @@ final class JobFingerprints {
       }
       if (logic.paths.isEmpty() && logic.subscribers.isEmpty()) {
         hasUnknownSource = true;
-        logicHashes.add(logic.getHash());
+        String hash = logic.getHash();
+        logicHashes.add(hash);
+        if (!logic.hasPlaceholderClass) {
+          unknownSourceHashes.add(hash);
+        }
       }
     }
     List<Input> inputs = new ArrayList<>();
@@ -113,11 +130,14 @@ final class JobFingerprints {
       String hash = hashValues(writer.getUid(), partitionsByName.keySet(), logicHashes, parameters);
       inputs.add(new Input(hash, PartitionRange.ALL));
     }
+    if (sourceCount > 1) {
+      // The hash of all operators changes with any one source.
+      unknownSourceHashes.forEach(
+          hash -> inputs.add(new Input(hashValues(writer.getUid(), hash), PartitionRange.ALL)));
+    }
     return Optional.of(
         new Fingerprint(
-            partitionsByName.isEmpty() && hasUnknownSource
-                ? inputs.get(0).hash()
-                : hashInputs(inputs),
+            hasUnknownSource && inputs.size() == 1 ? inputs.get(0).hash() : hashInputs(inputs),
             inputs));
   }
 
@@ -175,6 +195,7 @@ final class JobFingerprints {
     private final List<Path> paths = new ArrayList<>();
     private final List<Object> subscribers = new ArrayList<>();
     private boolean hasLiveInputClass;
+    private boolean hasPlaceholderClass;
 
     StableObjectOutput(HashingOutputStream hasher) throws IOException {
       super(hasher);
@@ -197,6 +218,7 @@ final class JobFingerprints {
       }
       String className = value.getClass().getName();
       hasLiveInputClass |= LIVE_INPUT_CLASS.matcher(className).matches();
+      hasPlaceholderClass |= PLACEHOLDER_CLASS.matcher(className).matches();
       if (value instanceof Path[] inputPaths) {
         paths.addAll(List.of(inputPaths));
       } else if (KAFKA_SUBSCRIBER_CLASS.matcher(className).matches()) {

@@ -298,6 +298,34 @@ class RerunTest extends SequenceJobFixture {
   }
 
   @Test
+  void recognizesAPathWithAScheme() throws Exception {
+    loadDirectories("a", "/s");
+
+    assertThatThrownBy(() -> loadDirectories("a", "file:///s"))
+        .hasStackTraceContaining("The same job has written");
+  }
+
+  private void loadSequenceWith(NumberSequenceSource other) throws Exception {
+    var environment = createEnvironment(FREQUENT_CHECKPOINTS);
+    environment
+        .fromSequence(10, 11)
+        .union(environment.fromSource(other, WatermarkStrategy.noWatermarks(), "other"))
+        .map(id -> Row.of(id, "a"), ROW_TYPE)
+        .sinkTo(createSink().build())
+        .uid("sink");
+    environment.execute();
+  }
+
+  /** Flink plans a table without partitions as a source that has no path. */
+  @Test
+  void recognizesAnUnknownSourceAfterAnotherSourceHasChanged() throws Exception {
+    loadSequenceWith(new NumberSequenceSource(20, 21));
+
+    assertThatThrownBy(() -> loadSequenceWith(new DirectorySource(new Path("/s/d=1"))))
+        .hasStackTraceContaining("The same job has written");
+  }
+
+  @Test
   void endsAnOverlappingJobThatHasNotCommitted() throws Exception {
     SinkSettings settings = createSink().loadSettings();
     DataStream<Long> ids =

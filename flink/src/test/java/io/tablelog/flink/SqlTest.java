@@ -373,8 +373,10 @@ class SqlTest extends FlinkFixture {
     assertThatThrownBy(() -> tables.executeSql("INSERT INTO t VALUES (0, 'a')").await())
         .hasStackTraceContaining("The same job has written");
     tables.executeSql("INSERT INTO t VALUES (1, 'a')").await();
+    tables.executeSql("INSERT INTO t SELECT 2, 'a' UNION ALL SELECT 3, upper('b')").await();
+    tables.executeSql("INSERT INTO t SELECT 4, 'a' UNION ALL SELECT 5, upper('b')").await();
 
-    assertIdsBelow(2);
+    assertIdsBelow(6);
   }
 
   private void insertLimitedDecimals(int parallelism) throws Exception {
