@@ -1,8 +1,14 @@
-# A TSV dump lost the quotes around a value
+# A TSV dump loses the quotes around a value
+
+Open.
 
 - **Found by:** A model tester's lead, reproduced on the command line.
-- **Symptom:** The title `"Heroes"` of an unquoted dump was stored as `Heroes`.
-- **Cause:** Quotes within one line were always read as quoting.
-- **Fix:** `QuoteAmbiguity` refuses a file that is valid without quoting, and that no consistent quoting writer could have made: it has a quote in an unquoted value, or a column in which only some plain values are quoted. A dump whose only quotes enclose a value with a comma, or all values of a column, equals a quoting writer's file byte for byte, and is read by RFC 4180 as the manual says.
-- **Cost:** A hand-edited file with such quotes needs a quoted name in its header.
-- **Test:** `InputRowsTest.refusesTsvThatQuotesOnlySomeOfSimilarValues`
+- **Symptom:** Append the output of `printf 'id\ttitle\n1\t"Heroes"\n2\tLow\n'` to a table with `id int, title string`. The dump's title `"Heroes"` is stored as `Heroes`.
+- **Cause:** Quotes within one line are read by RFC 4180, but database dumps quote nothing.
+- **Fix:** None is possible from the contents. RFC 4180 lets a writer quote any field, so this dump equals a correctly quoted file with the title `Heroes`, byte for byte. Any rule that refuses the dump, or keeps its quotes, breaks that file. Only an option that declares the quoting could tell them apart. Two attempts were built, run and undone:
+  1. e0950959 refused a column that quotes only some of the values without a special character. It [refused SQLite's exports](bug-rows-sqlite-export-refused.md).
+  2. 5b3003fd learned the special characters from the file. It [refused Jackson's files](bug-rows-jackson-tsv-refused.md), and [missed values that begin with punctuation](bug-rows-tsv-leading-punctuation-loses-quotes.md).
+
+  One rule remains, which no correctly quoted file meets: a file with a quoted field is refused if an unquoted field has a quote.
+- **Cost:** A file with such mixed quotes needs a quoted name in its header.
+- **Test:** `InputRowsTest.keepsLiteralQuotesOfTsvDump` (expected to fail) and `refusesTsvWithQuotedFieldAndUnescapedQuote`

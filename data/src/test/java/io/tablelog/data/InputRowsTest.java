@@ -18,6 +18,7 @@ import io.tablelog.data.input.InputOptions;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.data.query.QueryResult;
 import io.tablelog.jobs.Job;
+import io.tablelog.testing.KnownBugs;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -251,13 +252,25 @@ class InputRowsTest extends WarehouseTest {
   }
 
   @Test
-  void refusesTsvThatQuotesOnlySomeOfSimilarValues() throws IOException {
+  void keepsLiteralQuotesOfTsvDump() throws Exception {
     Table table = createTable("id int, title string");
-    for (String lines : List.of("1\t\"Heroes\"\n2\tLow\n", "1\t\"Yes, sir\"\n2\t12\" single\n")) {
-      Path dump = writeFile("dump.tsv", "id\ttitle\n" + lines);
-      assertThatThrownBy(() -> appendFile(table, dump))
-          .hasMessageContainingAll("line 2", "ambiguous");
-    }
+    appendFile(
+        table,
+        writeFile("dump.tsv", "id\ttitle\n1\t\"Heroes\"\n2\tLow\n3\t\"...And Justice for All\"\n"));
+    List<String> rows = readTable();
+    KnownBugs.expectFailure(
+        "rows-tsv-literal-quotes-removed",
+        () ->
+            assertThat(rows)
+                .containsExactly("1|\"Heroes\"", "2|Low", "3|\"...And Justice for All\""));
+  }
+
+  @Test
+  void refusesTsvWithQuotedFieldAndUnescapedQuote() throws IOException {
+    Table table = createTable("id int, title string");
+    Path dump = writeFile("dump.tsv", "id\ttitle\n1\t\"Yes, sir\"\n2\t12\" single\n");
+    assertThatThrownBy(() -> appendFile(table, dump))
+        .hasMessageContainingAll("line 2", "ambiguous");
 
     appendFile(table, writeFile("a.tsv", "id\ttitle\n1\t\"a\"\n2\t\"b\"\n3\t\n"));
     appendFile(
@@ -279,15 +292,25 @@ class InputRowsTest extends WarehouseTest {
   }
 
   @Test
-  void acceptsTsvThatQuotesByCharacter() throws IOException {
-    Table table = createTable("id int, city string");
-    String lines = "id\tcity\n1\t\"New York\"\n2\tOslo\n3\t\"Malmö\"\n4\t\"L'Aquila\"\n5\t\"NA\"\n";
-    assertThatThrownBy(() -> appendFile(table, writeFile("a.tsv", lines + "6\tSan Jose\n")))
-        .hasMessageContainingAll("line 2", "ambiguous");
-
-    appendFile(table, writeFile("b.tsv", lines));
+  void acceptsTsvThatQuotesAnySubsetOfValues() throws IOException {
+    Table table = createTable("id int, v string");
+    String lines =
+        """
+        id\tv
+        1\t"New York"
+        2\tSan Jose
+        3\t"Malmö"
+        4\tann@example.com
+        5\t"alexander.hamilton@example.com"
+        """;
+    appendFile(table, writeFile("a.tsv", lines));
     assertThat(readTable())
-        .containsExactly("1|New York", "2|Oslo", "3|Malmö", "4|L'Aquila", "5|NA");
+        .containsExactly(
+            "1|New York",
+            "2|San Jose",
+            "3|Malmö",
+            "4|ann@example.com",
+            "5|alexander.hamilton@example.com");
   }
 
   @Test

@@ -68,7 +68,7 @@ record CsvInput(Path path, Schema schema, InputOptions options) implements Input
             allowsOmissions,
             (type, field) -> fields.parseText(type, (String) field),
             new JsonValues(options));
-    QuoteAmbiguity quotes = new QuoteAmbiguity(header, options.nullText());
+    QuoteAmbiguity quotes = new QuoteAmbiguity(header);
     AtomicLong skippedRowCount = new AtomicLong();
     Iterator<CsvRecord> records =
         Iterators.filter(

@@ -7,20 +7,19 @@ import com.google.common.base.Splitter;
 import io.tablelog.data.input.CsvDialect.CsvRecord;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Detects a file that is valid both with quoting and without, and has other rows in each reading.
  * Database dumps delimit with tabs or bars and quote nothing, so two literal quotes would join the
  * rows between them, or vanish from the ends of a value.
  *
- * <p>Quotes within one line are taken for quoting if a writer that quotes could have made the file.
+ * <p>Quotes within one line are taken for quoting, unless an unquoted field has a quote, which RFC
+ * 4180 forbids.
  */
 final class QuoteAmbiguity {
   private static final Set<String> DUMP_DELIMITERS = Set.of("\t", "|");
 
   private final CsvHeader header;
-  private final String nullText;
   private boolean mayBeUnquoted;
 
   /** The first line of the first record that has several, or 0. */
@@ -29,12 +28,10 @@ final class QuoteAmbiguity {
   /** The first line that has a quoted field, or 0. */
   private long quotedLineNumber;
 
-  private final List<ColumnQuoting> columns;
+  private boolean hasQuoteInUnquotedField;
 
-  QuoteAmbiguity(CsvHeader header, String nullText) {
+  QuoteAmbiguity(CsvHeader header) {
     this.header = header;
-    this.nullText = nullText;
-    this.columns = Stream.generate(ColumnQuoting::new).limit(header.names().size()).toList();
     this.mayBeUnquoted =
         DUMP_DELIMITERS.contains(header.dialect().delimiter())
             && header.names().size() > 1
@@ -66,17 +63,10 @@ final class QuoteAmbiguity {
   }
 
   private void addFields(CsvRecord record) {
-    int fieldCount = Math.min(record.fields().size(), columns.size());
-    for (int index = 0; index < fieldCount; index++) {
+    for (int index = 0; index < record.fields().size(); index++) {
       String field = record.fields().get(index);
-      if (field == null || field.isEmpty() || field.equals(nullText)) {
-        continue;
-      }
-      if (record.quotedIndexes().get(index)) {
-        columns.get(index).addQuotedValue(field, record.lineNumber());
-      } else {
-        columns.get(index).addUnquotedValue(field);
-      }
+      hasQuoteInUnquotedField |=
+          field != null && !record.quotedIndexes().get(index) && field.indexOf('"') >= 0;
     }
   }
 
@@ -86,17 +76,9 @@ final class QuoteAmbiguity {
         !mayBeUnquoted || joinedLineNumber == 0,
         "line %s: the quotes are ambiguous, because each line of the quoted field is also a complete row. If they enclose one field, quote a name in the header. If they are part of the values, double them and quote those values",
         joinedLineNumber);
-    long lineNumber =
-        columns.stream()
-            .flatMapToLong(ColumnQuoting::streamUnexplainedLineNumbers)
-            .min()
-            .orElse(
-                columns.stream().anyMatch(ColumnQuoting::hasQuoteInUnquotedValue)
-                    ? quotedLineNumber
-                    : 0);
     checkArgument(
-        !mayBeUnquoted || lineNumber == 0,
-        "line %s: the quotes are ambiguous, because the file leaves similar values unquoted. If they enclose the field, quote a name in the header. If they are part of the value, double them and quote that value",
-        lineNumber);
+        !mayBeUnquoted || !hasQuoteInUnquotedField || quotedLineNumber == 0,
+        "line %s: the quotes are ambiguous, because the file also has a quote in an unquoted value. If they enclose the field, quote a name in the header. If they are part of the value, double them and quote that value",
+        quotedLineNumber);
   }
 }
