@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 class ImplicitCastTest extends WarehouseTest {
   private Table table;
   private String keyFile;
+  private int assignmentCount;
 
   @BeforeEach
   void createRows() throws IOException {
@@ -70,6 +71,8 @@ class ImplicitCastTest extends WarehouseTest {
         map_contains_value(MAP {'a': n}, '1.4')
         len(list_filter(zips, lambda z, i: z = i)) > 0
         list_reduce(zips, lambda a, b: if(b = 1234, a, b)) = ''
+        list_reduce(zips || zips, lambda a, b: if(a = 1234, 'x', b), NULL) = 'x'
+        list_reduce(zips, lambda a, b: if(b = 1234, b, a), NULL) IS NOT NULL
         [n] = '[1.4]'
         {a: MAP {'k': n}} = '{a: {k=1.4}}'
         n IN (SELECT k FROM $file JOIN (SELECT 1234 AS z) USING (Z))
@@ -93,6 +96,46 @@ class ImplicitCastTest extends WarehouseTest {
                             .assertThatCode(() -> assignValue("n", "n", condition))
                             .as(condition)
                             .hasMessageContaining("is compared with")));
+  }
+
+  /** Each subquery selects key 1 if {@code $value} is the string, and both keys for the number. */
+  @Test
+  void checksOperandsOfEveryScope() {
+    String subqueries =
+        """
+        SELECT k FROM $file a, unnest([a.z]) u(x) JOIN (SELECT $value AS y) b ON u.x = b.y
+        SELECT k FROM $file a, unnest([a.z]) u(x) JOIN (SELECT $value AS x) b USING (x)
+        SELECT k FROM $file a JOIN LATERAL (SELECT $value AS z, a.k AS j) b USING (z)
+        SELECT k FROM $file a, LATERAL (SELECT 1 WHERE a.z = $value)
+        SELECT k FROM (SELECT k, trim(z) AS x FROM $file WHERE x = $value)
+        SELECT k FROM (SELECT k, trim(z) AS x, x IN ($value, NULL) AS b FROM $file) WHERE b
+        SELECT k FROM (SELECT k, max(z) AS x FROM $file GROUP BY 1 HAVING x = $value)
+        SELECT k FROM (SELECT k, trim(z) AS x, count(*) FROM $file WHERE x || z[:0] = $value GROUP BY ALL)
+        SELECT k FROM $file GROUP BY k, z HAVING repeat(z, count(*)) = $value
+        SELECT k FROM (SELECT k, max(z) OVER w AS x FROM $file WINDOW w AS (PARTITION BY k) QUALIFY x = $value)
+        SELECT k FROM $file a WHERE 0 < (SELECT count(*) FROM (SELECT $value AS y) WHERE y = a.z)
+        SELECT k FROM $file a WHERE 0 < (WITH c AS (SELECT a.z AS x) SELECT count(*) FROM c WHERE x = $value)
+        SELECT k FROM $file a WHERE 0 < (SELECT count(*) WHERE true IN (SELECT a.z = $value))
+        SELECT k FROM (SELECT k, z, z AS z2 FROM $file) WHERE COLUMNS('z') = $value
+        SELECT k FROM $file WHERE COLUMNS(lambda c: c = 'z') = $value
+        SELECT k FROM (SELECT k, max(z) AS x FROM (SELECT *, 0 AS x FROM $file) GROUP BY k HAVING x = $value)
+        SELECT k FROM $file a WHERE len(list_filter([$value], lambda x: x = a.z)) > 0
+        SELECT k FROM $file a WHERE len([x FOR x IN [a.z] IF x = $value]) > 0
+        SELECT k FROM $file GROUP BY k HAVING len(list_filter(list(z), lambda x: x = $value)) > 0
+        WITH RECURSIVE c AS (SELECT 0 AS k UNION SELECT a.k FROM c, $file a WHERE c.k = 0 AND z = $value) FROM c
+        SELECT k FROM (SELECT k, z AS x FROM $file WHERE x = $value UNION SELECT 7, '' ORDER BY k = 1)
+        SELECT k FROM $file PIVOT (bool_or(z = $value) FOR z[-1] IN ('4' AS b) GROUP BY k) WHERE b
+        """;
+    SoftAssertions softly = new SoftAssertions();
+    for (String subquery : subqueries.lines().toList()) {
+      String condition = "n IN (" + subquery + ")";
+      softly
+          .assertThatCode(() -> assignValue("n", "n", condition.replace("$value", "1234")))
+          .as(condition)
+          .hasMessageContaining("is compared with");
+      assertSelectsFirstRow(softly, condition.replace("$value", "'1234'"));
+    }
+    softly.assertAll();
   }
 
   @Test
@@ -135,16 +178,41 @@ class ImplicitCastTest extends WarehouseTest {
         n IN (SELECT k FROM $file NATURAL JOIN (SELECT 1 AS k, 5 AS other))
         n IN (SELECT k FROM $file a ANTI JOIN (SELECT '01234' AS z) b ON a.z = b.z)
         n IN (SELECT k FROM $file a, LATERAL (SELECT a.k AS j) b WHERE j = 1)
+        n IN (SELECT k FROM (SELECT min(k) AS k, sum(z::INT) AS z FROM $file HAVING z > 5))
+        n IN (SELECT k FROM $file GROUP BY k HAVING count(*) = k AND grouping(k) = 0 ORDER BY sum(k) > k)
+        n IN (SELECT k FROM $file a WHERE k IN (SELECT b.k FROM $file b WHERE b.z = a.z AND a.k < 2))
+        n IN (SELECT DISTINCT ON (k > 0) k FROM $file ORDER BY k > 0, k LIMIT if(1 = 1.0, 1, 2))
+        n IN (SELECT k FROM $file QUALIFY row_number() OVER (ORDER BY k) = 1)
+        n IN (SELECT a.k FROM $file a FULL JOIN $file b USING (k) ASOF JOIN range(2) r(i) ON k >= i WHERE k = i)
+        n IN (SELECT a.k FROM $file a LEFT JOIN $file b ON a.k = b.k + 1 AND b.z IN (SELECT z FROM $file c WHERE c.k = b.k), (VALUES (1 = 1.0)) v(k2), LATERAL (SELECT a.k AS j) WHERE b.k IS NULL)
+        n IN (SELECT * REPLACE (if(k = 1, 1, 7) AS k) FROM (SELECT k FROM $file) WHERE #1 > 0)
+        n = 1 AND len(list_filter([], lambda x: x = 1)) = 0 AND list_filter(NULL, lambda x: x = 1) IS NULL
+        len(list_filter([{a: zips}], lambda s: len(list_filter(s.a, lambda x: x = zip AND n = 1)) > 0)) > 0
+        n = 1 AND list_reduce(ids, lambda a, b: if(a > b, a, b), NULL) > 0 AND (to_json({a: 1}) ->> 'a') = '1'
+        n = 1 AND len(list_filter([(1, 'a')], lambda x: x[1] = 1)) = 1 AND (to_json({a: n = 1}) -> 'a') = 'true'
+        (n, zip) IN (SELECT (k, z) FROM $file WHERE k = 1) AND (n, zip) IN (SELECT k, z FROM $file)
+        n = 1 AND {a: n, b: zip} IN (SELECT {a: k, b: z} FROM $file)
         (n, zip) IN ((1, '1234'), (3, NULL))
         """
             .lines()
             .toList();
-    for (int index = 0; index < conditions.size(); index++) {
-      assignValue("seen_text", "'" + index + "'", conditions.get(index));
-      assertThat(queryRows("SELECT n FROM t WHERE seen_text = '" + index + "'"))
-          .as(conditions.get(index))
-          .containsExactly(List.of(1));
-    }
+    SoftAssertions softly = new SoftAssertions();
+    conditions.forEach(condition -> assertSelectsFirstRow(softly, condition));
+    softly.assertAll();
+  }
+
+  private void assertSelectsFirstRow(SoftAssertions softly, String condition) {
+    assignmentCount++;
+    String marker = "'" + assignmentCount + "'";
+    softly
+        .assertThatCode(
+            () -> {
+              assignValue("seen_text", marker, condition);
+              assertThat(queryRows("SELECT n FROM t WHERE seen_text = " + marker))
+                  .containsExactly(List.of(1));
+            })
+        .as(condition)
+        .doesNotThrowAnyException();
   }
 
   private void assignValue(String column, String value, String condition) {

@@ -24,17 +24,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.UnaryOperator;
 
 /**
  * Finds the comparisons in a job's SQL and the types of their operands, for {@link OperandCasts}.
  *
- * @param fromClause provides the names that are in scope
- * @param addCtes puts a query into the scope of the enclosing WITH clauses
  * @param columns the columns of the table that no other name can shadow in this scope
  */
-record ComparisonRules(
-    Session session, String fromClause, UnaryOperator<String> addCtes, List<Field> columns) {
+record ComparisonRules(Session session, NameScope scope, List<Field> columns) {
   /** These compare their second argument with the elements or the keys of the first. */
   private static final Set<String> SEARCH_FUNCTIONS =
       Set.of(
@@ -80,8 +76,6 @@ record ComparisonRules(
           PrimitiveType.STRING,
           "STRING");
 
-  private static final String SELECT_ONE = "SELECT 1";
-
   /** An operand before its type is known. See {@link Operand#isInclusiveUpperBound}. */
   private record Expression(JsonNode node, boolean isInclusiveUpperBound) {}
 
@@ -92,16 +86,26 @@ record ComparisonRules(
   static void checkExpression(Session session, Schema schema, JsonNode expression) {
     List<Field> columns = new ColumnUsage(expression).findUsedColumns(schema);
     String fromClause = columns.isEmpty() ? "" : "FROM (" + Sql.selectNoRows(columns) + ")";
-    new ComparisonRules(session, fromClause, query -> query, columns).checkTree(expression);
+    new ComparisonRules(session, NameScope.createRoot(session, fromClause), columns)
+        .checkTree(expression);
   }
 
   private void checkTree(JsonNode node) {
     if (node.has("cte_map")) {
-      node.forEach(enterQuery(node)::checkTree);
+      checkQuery(node);
       return;
     }
     if (node.path("type").asText().equals("JOIN")) {
       checkJoin(node);
+      return;
+    }
+    if (node.path("type").asText().equals("PIVOT")) {
+      checkChildren(node, Set.of("source"), scope, scope.enterTable(node.path("source")));
+      return;
+    }
+    if (node.path("class").asText().equals("STAR")) {
+      // The expression of COLUMNS(...) compares column names, and no values.
+      checkTree(node.path("replace_list"));
       return;
     }
     String function = Ascii.toLowerCase(node.path("function_name").asText());
@@ -109,7 +113,8 @@ record ComparisonRules(
     if (arguments.size() > 1
         && arguments.get(1).path("syntax_type").asText().equals("LAMBDA_KEYWORD")) {
       for (int index = 0; index < arguments.size(); index++) {
-        (index == 1 ? enterLambda(function, arguments) : this).checkTree(arguments.get(index));
+        (index == 1 ? enterLambda(node, function, arguments) : this)
+            .checkTree(arguments.get(index));
       }
       return;
     }
@@ -125,40 +130,48 @@ record ComparisonRules(
     node.forEach(this::checkTree);
   }
 
-  private ComparisonRules enterQuery(JsonNode query) {
-    ObjectNode select = SqlParser.parseSelect(session, SELECT_ONE);
-    ObjectNode withCtes = select.deepCopy().set("cte_map", query.path("cte_map"));
-    String withSql = SqlParser.formatQuery(session, withCtes);
-    String withClause = withSql.substring(0, withSql.lastIndexOf(SELECT_ONE));
-    return new ComparisonRules(
-        session,
-        query.has("from_table") ? formatFromClause(query.path("from_table")) : "",
-        withClause.isEmpty()
-            ? addCtes
-            : inner -> addCtes.apply(withClause + " FROM (" + inner + ")"),
-        List.of());
+  private ComparisonRules enterScope(NameScope inner) {
+    return new ComparisonRules(session, inner, List.of());
   }
 
-  private String formatFromClause(JsonNode table) {
-    ObjectNode select = SqlParser.parseSelect(session, SELECT_ONE).set("from_table", table);
-    return SqlParser.formatQuery(session, select).substring(SELECT_ONE.length());
+  private void checkQuery(JsonNode query) {
+    NameScope ctes = scope.enterCtes(query);
+    checkChildren(
+        query,
+        Set.of("cte_map", "from_table", "left", "right", "children"),
+        ctes,
+        ctes.enterClauses(query));
+  }
+
+  /** Checks the properties {@code inputNames} in {@code inputScope}, and the rest in the other. */
+  private void checkChildren(
+      JsonNode node, Set<String> inputNames, NameScope inputScope, NameScope clauseScope) {
+    node.forEachEntry(
+        (name, child) -> {
+          NameScope childScope = inputNames.contains(name) ? inputScope : clauseScope;
+          enterScope(name.equals("having") ? childScope.enterHaving() : childScope)
+              .checkTree(child);
+        });
   }
 
   private void checkJoin(JsonNode join) {
+    ComparisonRules lateral = enterScope(scope.enterTable(join.path("left")));
     checkTree(join.path("left"));
-    checkTree(join.path("right"));
+    lateral.checkTree(join.path("right"));
     if (join.hasNonNull("condition")) {
       // The result of a semi join or an anti join lacks the columns of its right side.
       ObjectNode bothSides = join.<ObjectNode>deepCopy().put("join_type", "INNER").put("alias", "");
-      new ComparisonRules(session, formatFromClause(bothSides), addCtes, List.of())
-          .checkTree(join.path("condition"));
+      enterScope(scope.enterTable(bothSides)).checkTree(join.path("condition"));
       return;
     }
     boolean isNatural = join.path("ref_type").asText().equals("NATURAL");
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     join.path("using_columns").forEach(name -> names.add(name.asText()));
+    if (!isNatural && names.isEmpty()) {
+      return;
+    }
     Map<String, Operand> left = bindColumns(join.path("left"));
-    Map<String, Operand> right = bindColumns(join.path("right"));
+    Map<String, Operand> right = lateral.bindColumns(join.path("right"));
     OperandCasts casts =
         new OperandCasts(session, /* isOrdering= */ false, /* unifiesTypes= */ false);
     left.forEach(
@@ -171,47 +184,47 @@ record ComparisonRules(
         });
   }
 
-  /** Returns the columns of one side of a join by name, or none if it does not bind alone. */
+  /** Returns the columns of one side of a join by name. */
   private Map<String, Operand> bindColumns(JsonNode table) {
-    String query = addCtes.apply("SELECT * " + formatFromClause(table));
+    String select = "SELECT * " + scope.formatFromClause(table);
+    String query = scope.addCtes().apply(select);
+    boolean isCorrelated = scope.listTypes(query).isEmpty();
     Map<String, Operand> operands = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    if (!listTypes(query).isEmpty()) {
-      session
-          .describeQuery(query)
-          .forEach(
-              (name, type) ->
-                  operands.put(
-                      name,
-                      new Operand(
-                          name,
-                          ValueType.parseName(session, type),
-                          "SELECT %s AS v FROM (%s)".formatted(Sql.quoteName(name), query),
-                          /* hasSubquery= */ true,
-                          /* isInclusiveUpperBound= */ false)));
-    }
+    session
+        .describeQuery(isCorrelated ? scope.correlateQuery(select) : query)
+        .forEach(
+            (name, type) ->
+                operands.put(
+                    name,
+                    new Operand(
+                        name,
+                        ValueType.parseName(session, type),
+                        isCorrelated
+                            ? null
+                            : "SELECT %s AS v FROM (%s)".formatted(Sql.quoteName(name), query),
+                        /* hasSubquery= */ true,
+                        /* isInclusiveUpperBound= */ false)));
     return operands;
   }
 
   /** The parameters are the accumulator of a reduction, an element of the list, and its index. */
-  private ComparisonRules enterLambda(String function, List<JsonNode> arguments) {
-    String element = "unnest(" + formatNodes(arguments.subList(0, 1)) + ")";
+  private ComparisonRules enterLambda(JsonNode call, String function, List<JsonNode> arguments) {
+    String element = "unnest(" + formatTypedNull(arguments.get(0)) + ")";
     List<String> values = new ArrayList<>(List.of(element, "1::BIGINT"));
     if (function.endsWith("reduce")) {
-      values.add(0, arguments.size() > 2 ? formatNodes(arguments.subList(2, 3)) : element);
+      // The accumulator has the result's type, which an initial NULL does not show.
+      values.add(0, formatTypedNull(call));
     }
     List<String> selectList = new ArrayList<>();
     Streams.forEachPair(
         values.stream(),
         arguments.get(1).path("lhs").findValues("column_names").stream(),
         (value, names) -> selectList.add(value + " AS " + Sql.quoteName(names.path(0).asText())));
-    if (!fromClause.isBlank()) {
-      selectList.add("*");
-    }
-    return new ComparisonRules(
-        session,
-        "FROM (SELECT %s %s)".formatted(String.join(", ", selectList), fromClause),
-        addCtes,
-        List.of());
+    return enterScope(scope.enterFromClause("FROM (SELECT " + String.join(", ", selectList) + ")"));
+  }
+
+  private String formatTypedNull(JsonNode expression) {
+    return "CAST(NULL AS " + scope.resolveTypes(List.of(expression)).get(0) + ")";
   }
 
   private static boolean isOrdering(JsonNode comparison) {
@@ -309,13 +322,18 @@ record ComparisonRules(
   }
 
   private void checkSubquery(JsonNode node) {
-    String query = addCtes.apply(SqlParser.formatQuery(session, node.at("/subquery/node")));
-    List<String> types = listTypes(query);
+    String select = SqlParser.formatQuery(session, node.at("/subquery/node"));
+    String query = scope.addCtes().apply(select);
+    List<String> types = scope.listTypes(query);
+    boolean isCorrelated = types.isEmpty();
+    if (isCorrelated) {
+      types = scope.listTypes(scope.correlateQuery(select));
+    }
     JsonNode child = node.path("child");
     List<JsonNode> elements =
         isRow(child) && types.size() > 1 ? listArguments(child) : List.of(child);
     if (elements.size() != types.size()) {
-      return;
+      throw NameScope.createUnknownTypeError(select);
     }
     for (int index = 0; index < types.size(); index++) {
       List<Operand> operands =
@@ -327,7 +345,7 @@ record ComparisonRules(
           new Operand(
               "a subquery",
               ValueType.parseName(session, types.get(index)),
-              values,
+              isCorrelated ? null : values,
               /* hasSubquery= */ true,
               /* isInclusiveUpperBound= */ false));
       new OperandCasts(session, isOrdering(node.path("comparison_type")), /* unifiesTypes= */ true)
@@ -335,12 +353,19 @@ record ComparisonRules(
     }
   }
 
-  /** Returns no operands if an expression does not bind alone, as in a correlated subquery. */
   private List<Operand> bindOperands(List<Expression> expressions) {
-    String sql = formatNodes(expressions.stream().map(Expression::node).toList());
-    List<String> types = listTypes(addCtes.apply("SELECT " + sql + " " + fromClause));
+    List<String> types = scope.resolveTypes(expressions.stream().map(Expression::node).toList());
     if (types.size() != expressions.size()) {
-      return List.of();
+      // COLUMNS(...) expands to several operands.
+      return expressions.size() > 1
+          ? expressions.stream().flatMap(item -> bindOperands(List.of(item)).stream()).toList()
+          : types.stream()
+              .distinct()
+              .map(
+                  type ->
+                      createOperand(
+                          new OperandKey(type, true, false), List.of(expressions.get(0).node())))
+              .toList();
     }
     Map<OperandKey, List<JsonNode>> groups = new LinkedHashMap<>();
     for (int index = 0; index < types.size(); index++) {
@@ -361,12 +386,12 @@ record ComparisonRules(
     String values =
         key.dependsOnRow()
             ? null
-            : addCtes.apply("SELECT unnest([" + formatNodes(nodes) + "]) AS v");
+            : scope.addCtes().apply("SELECT unnest([" + formatNodes(nodes) + "]) AS v");
     boolean areLiterals = nodes.stream().allMatch(node -> node.has("literal"));
     return new Operand(
         Ascii.truncate(formatNodes(nodes.subList(0, 1)), 100, "..."),
         ValueType.parseName(session, key.type()),
-        values != null && (areLiterals || !listTypes(values).isEmpty()) ? values : null,
+        values != null && (areLiterals || !scope.listTypes(values).isEmpty()) ? values : null,
         nodes.stream().anyMatch(node -> node.findValue("subquery_type") != null),
         key.isInclusiveUpperBound());
   }
@@ -402,14 +427,5 @@ record ComparisonRules(
 
   private String formatNodes(List<JsonNode> nodes) {
     return SqlParser.formatExpressions(session, nodes);
-  }
-
-  /** Returns the column types of {@code query}, or none if it does not bind. */
-  private List<String> listTypes(String query) {
-    try {
-      return session.queryRows("DESCRIBE " + query, row -> row.getString("column_type"));
-    } catch (IllegalArgumentException e) {
-      return List.of();
-    }
   }
 }

@@ -1,0 +1,143 @@
+package io.tablelog.data.sql;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
+import io.tablelog.data.engine.Session;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names that are visible at one position in a statement. DuckDB types expressions in it.
+ *
+ * @param fromClause provides the innermost names
+ * @param addCtes puts a query into the scope of the enclosing WITH clauses
+ * @param addOuterNames also makes the names of all enclosing scopes visible to the query
+ * @param selectNode the innermost SELECT, which provides the grouping
+ * @param isHaving whether aliases shadow the input columns that are not grouped
+ */
+record NameScope(
+    Session session,
+    String fromClause,
+    UnaryOperator<String> addCtes,
+    UnaryOperator<String> addOuterNames,
+    @Nullable JsonNode selectNode,
+    boolean isHaving) {
+  private static final String SELECT_ONE = "SELECT 1";
+
+  static NameScope createRoot(Session session, String fromClause) {
+    return new NameScope(session, fromClause, query -> query, query -> query, null, false);
+  }
+
+  /** Returns a nested scope, in which the names of {@code innerFromClause} shadow these. */
+  NameScope enterFromClause(String innerFromClause) {
+    return new NameScope(session, innerFromClause, addCtes, this::correlateQuery, null, false);
+  }
+
+  NameScope enterTable(JsonNode table) {
+    return enterFromClause(formatFromClause(table));
+  }
+
+  /** Returns the scope of the WITH and FROM clauses of {@code query}. */
+  NameScope enterCtes(JsonNode query) {
+    String withSql = formatSelectOne("cte_map", query.path("cte_map"));
+    String withClause = withSql.substring(0, withSql.lastIndexOf(SELECT_ONE));
+    UnaryOperator<String> addWithClause =
+        inner -> withClause.isEmpty() ? inner : withClause + " FROM (" + inner + ")";
+    return new NameScope(
+        session,
+        "",
+        inner -> addCtes.apply(addWithClause.apply(inner)),
+        inner -> correlateQuery(addWithClause.apply(inner)),
+        null,
+        false);
+  }
+
+  /** Returns the scope of the other clauses, in which input columns shadow select-list aliases. */
+  NameScope enterClauses(JsonNode query) {
+    NameScope aliases = enterFromClause("FROM (" + SqlParser.formatQuery(session, query) + ")");
+    return query.has("from_table")
+        ? new NameScope(
+            session,
+            formatFromClause(query.path("from_table")),
+            addCtes,
+            aliases::correlateQuery,
+            query,
+            false)
+        : aliases;
+  }
+
+  NameScope enterHaving() {
+    return new NameScope(session, fromClause, addCtes, addOuterNames, selectNode, true);
+  }
+
+  String formatFromClause(JsonNode table) {
+    return formatSelectOne("from_table", table).substring(SELECT_ONE.length());
+  }
+
+  private String formatSelectOne(String property, JsonNode value) {
+    return SqlParser.formatQuery(
+        session, SqlParser.parseSelect(session, SELECT_ONE).set(property, value));
+  }
+
+  /** Returns a statement with the columns of {@code query}, which may use all names in scope. */
+  String correlateQuery(String query) {
+    return addOuterNames.apply(
+        fromClause.isBlank()
+            ? query
+            : "SELECT __correlated.* %s, LATERAL (%s) AS __correlated"
+                .formatted(fromClause, query));
+  }
+
+  /**
+   * Returns the column types of a select list of {@code expressions}.
+   *
+   * @throws IllegalArgumentException if it does not bind, so that no comparison goes unchecked
+   */
+  List<String> resolveTypes(List<JsonNode> expressions) {
+    String sql = SqlParser.formatExpressions(session, expressions);
+    String query = "SELECT " + sql + " " + fromClause;
+    Supplier<List<String>> local = () -> listTypes(addCtes.apply(query));
+    Supplier<List<String>> correlated = () -> listTypes(addOuterNames.apply(query));
+    Supplier<List<String>> grouped = () -> listGroupedTypes(expressions);
+    Supplier<List<String>> aliased = () -> listTypes(addOuterNames.apply("SELECT " + sql));
+    for (Supplier<List<String>> binding :
+        isHaving ? List.of(grouped, aliased, correlated) : List.of(local, correlated, grouped)) {
+      List<String> types = binding.get();
+      if (!types.isEmpty()) {
+        return types;
+      }
+    }
+    throw createUnknownTypeError(sql);
+  }
+
+  /** An aggregate beside a column binds only with the query's GROUP BY. */
+  private List<String> listGroupedTypes(List<JsonNode> expressions) {
+    if (selectNode == null) {
+      return List.of();
+    }
+    ObjectNode extended = selectNode.deepCopy();
+    extended.withArrayProperty("select_list").addAll(expressions);
+    List<String> types = listTypes(addOuterNames.apply(SqlParser.formatQuery(session, extended)));
+    int columnCount =
+        listTypes(addOuterNames.apply(SqlParser.formatQuery(session, selectNode))).size();
+    return types.isEmpty() ? types : types.subList(columnCount, types.size());
+  }
+
+  /** Returns the column types of {@code query}, or none if it does not bind. */
+  List<String> listTypes(String query) {
+    try {
+      return session.queryRows("DESCRIBE " + query, row -> row.getString("column_type"));
+    } catch (IllegalArgumentException e) {
+      return List.of();
+    }
+  }
+
+  static IllegalArgumentException createUnknownTypeError(String sql) {
+    return new IllegalArgumentException(
+        "Cannot determine the types of %s to check a comparison's implicit casts; compute the operands as columns of a subquery in FROM, and compare those"
+            .formatted(Ascii.truncate(sql, 200, "...")));
+  }
+}
