@@ -2,6 +2,7 @@ package io.tablelog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.ImmutableMap;
 import io.tablelog.client.Append;
@@ -18,6 +19,7 @@ import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
+import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
@@ -660,6 +662,31 @@ final class IcebergCatalogTest extends ServerFixture {
     return loaded.currentSnapshot().dataManifests(loaded.io()).stream()
         .map(ManifestFile::path)
         .toList();
+  }
+
+  @Test
+  void plansAnOldSnapshotByAColumnThatWasRenamedSince() throws Exception {
+    long version;
+    try (Append append = table.beginAppend()) {
+      addFiles(append, "a", 1);
+      version = append.commitWithoutBatchId().version();
+    }
+    openReader(server, "server").loadTable(IDENTIFIER);
+    table.alterTable(SchemaChange.renameColumn("id", "key"));
+    TableScan scan =
+        openReader(server, "server")
+            .loadTable(IDENTIFIER)
+            .newScan()
+            .useSnapshot(version)
+            .filter(Expressions.notNull("id"));
+
+    Throwable failure = catchThrowable(() -> scan.planFiles().forEach(FileScanTask::residual));
+
+    if (failure != null) {
+      assertThat(failure).hasMessageContaining("Cannot find field 'id'");
+    }
+    KnownBugs.expectFailure(
+        "iceberg-time-travel-filter-binds-current-names", () -> assertThat(failure).isNull());
   }
 
   private static List<String> planLocations(TableScan scan) {
