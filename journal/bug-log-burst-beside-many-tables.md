@@ -19,6 +19,7 @@ Each row is one run on 8 cores that no other job used, of a host whose other 24 
 | With priority reads and the listing | 69,795 | over 87 | 0 |
 | The same, and the fix | 0 | 48 | 233 |
 | The fix alone | 0 | 66 | 0 |
+| The archive of 415927a1 | 0 | 60 | 0 |
 
 **Limit.** The load before the burst already saturates those cores, so the backlog takes over a minute to drain, and most cleanup passes do not finish within the run.
 A table whose head is a minute old sends 25 reads, and first loads start in arrival order. On a starved host, the reads of 1,000 tables can therefore still outlast a request's timeout.

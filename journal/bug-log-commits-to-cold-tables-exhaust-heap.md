@@ -17,7 +17,7 @@
 | 256 MiB | 32 | Eight writers still waiting after 70 s | All commit, and a checkpoint fails with `OutOfMemoryError` |
 
 **Open.** The limit is soft: a load starts after 5 s in any case, and running loads have a fifth of the heap of their own. I infer that this, with a full cache, exceeds small heaps.
-Concurrent first Iceberg loads of such tables still exhausted 1 GiB.
+Concurrent first Iceberg loads of such tables still exhausted 1 GiB. That cause is not established, and no test shows it. Queued loads keep their table's state after it is unloaded, which the limit does not count.
 
 **Cost.** Over the limit, a first load can wait 5 s. A slow checkpoint of a long tail delays those of other tables.
 

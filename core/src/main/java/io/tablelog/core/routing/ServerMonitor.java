@@ -1,5 +1,6 @@
 package io.tablelog.core.routing;
 
+import com.google.common.collect.Comparators;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.ServiceException;
@@ -49,6 +50,9 @@ final class ServerMonitor {
 
   /** The first answer waits for class loading and the TLS handshake. */
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+
+  /** On a slow link, the timeout doubles up to this value until a handshake fits into it. */
+  private static final Duration MAX_CONNECT_TIMEOUT = Duration.ofSeconds(8);
 
   /**
    * A new process on a busy machine may take this long, and must not drop its connection meanwhile.
@@ -109,6 +113,7 @@ final class ServerMonitor {
   private long endedPingNumber;
 
   private long answeredPingNumber;
+  private Duration connectTimeout = CONNECT_TIMEOUT;
   private int silentCheckCount;
   private long lastPingNanos;
 
@@ -338,19 +343,20 @@ final class ServerMonitor {
       pingNumber = ++lastPingNumber;
       lastPingNanos = scheduler.getNanoTime();
     }
+    long sentNanos = scheduler.getNanoTime();
     Futures.observeOutcome(
         Futures.callOperation(() -> connection.pingServer(choosePingTimeout())),
         uptime -> {
           recordPingAnswer(pingNumber);
           uptime.ifPresent(this::recordUptime);
         },
-        failure -> recordPingFailure(pingNumber, failure));
+        failure -> recordPingFailure(pingNumber, sentNanos, failure));
   }
 
   /** A ping that times out replaces the connection, so it outlasts any silence of a live server. */
   private synchronized Duration choosePingTimeout() {
     if (hasAnswered && current.health() == Health.UNREACHABLE) {
-      return CONNECT_TIMEOUT;
+      return connectTimeout;
     }
     return silenceTimeout
         .multipliedBy(timeoutFactor)
@@ -360,6 +366,7 @@ final class ServerMonitor {
   private synchronized void recordPingAnswer(long pingNumber) {
     endedPingNumber = Math.max(endedPingNumber, pingNumber);
     answeredPingNumber = Math.max(answeredPingNumber, pingNumber);
+    connectTimeout = CONNECT_TIMEOUT;
     if (current.health() == Health.UNREACHABLE) {
       restartNanos = scheduler.getNanoTime();
       recordReturn(Health.RECOVERING);
@@ -379,12 +386,16 @@ final class ServerMonitor {
     restartCheckNanos = nowNanos;
   }
 
-  private synchronized void recordPingFailure(long pingNumber, Throwable failure) {
+  private synchronized void recordPingFailure(long pingNumber, long sentNanos, Throwable failure) {
     if (pingNumber < answeredPingNumber) {
       return;
     }
     if (failure instanceof ServiceException known && known.getCode() == Code.SERVER_UNAVAILABLE) {
       endedPingNumber = Math.max(endedPingNumber, pingNumber);
+      Duration elapsed = Duration.ofNanos(scheduler.getNanoTime() - sentNanos);
+      connectTimeout =
+          Comparators.min(
+              MAX_CONNECT_TIMEOUT, Comparators.max(connectTimeout, elapsed.multipliedBy(2)));
       recordLoss(
           current.health() == Health.SILENT ? Health.SILENT : Health.UNREACHABLE,
           String.valueOf(failure.getMessage()));

@@ -70,6 +70,12 @@ final class FakeServer implements ServerConnection, TableBackend {
       lostPings.add(lost);
       return lost;
     }
+    if (pingLatency.compareTo(timeout) > 0) {
+      return scheduler
+          .completeAfter(timeout)
+          .thenCompose(
+              unused -> failedFuture(new ServiceException(Code.SERVER_UNAVAILABLE, "timeout")));
+    }
     return answerAfter(
         pingLatency,
         failureCode == Code.SERVER_UNAVAILABLE ? failureCode : null,

@@ -109,6 +109,19 @@ class ServerRouterTest {
   }
 
   @Test
+  void returnsToAServerWhoseHandshakeOutlastsTheFirstPingTimeout() {
+    FakeServer server = servers.get(0);
+    server.failureCode = Code.SERVER_UNAVAILABLE;
+    assertThat(commitWithin(65)).isEqualTo(1);
+    server.failureCode = null;
+    server.pingLatency = Duration.ofSeconds(5);
+    scheduler.runFor(Duration.ofSeconds(20));
+    servers.subList(1, 3).forEach(other -> other.failureCode = Code.SERVER_UNAVAILABLE);
+
+    assertThat(commitWithin(200)).isZero();
+  }
+
+  @Test
   void failsOverAtOnceAfterAConnectionError() {
     servers.get(0).failureCode = Code.SERVER_UNAVAILABLE;
     assertThat(commitWithin(65)).isEqualTo(1);
