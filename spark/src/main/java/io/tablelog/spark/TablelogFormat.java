@@ -23,7 +23,6 @@ import org.apache.spark.sql.connector.catalog.SupportsCatalogOptions;
 import org.apache.spark.sql.connector.catalog.SupportsV1OverwriteWithSaveAsTable;
 import org.apache.spark.sql.connector.catalog.Table;
 import org.apache.spark.sql.connector.expressions.Transform;
-import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.sources.DataSourceRegister;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
@@ -165,7 +164,8 @@ public final class TablelogFormat
 
   /** Returns the warehouses of the session's Tablelog catalogs, by catalog name. */
   private static Map<String, Path> findWarehouses() {
-    Map<String, String> settings = CollectionConverters.asJava(SQLConf.get().getAllConfs());
+    Map<String, String> settings =
+        CollectionConverters.asJava(SparkSession.active().sessionState().conf().getAllConfs());
     Map<String, Path> warehouses = new TreeMap<>();
     settings.forEach(
         (key, value) -> {

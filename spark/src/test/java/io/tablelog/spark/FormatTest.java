@@ -136,4 +136,20 @@ class FormatTest extends SparkFixture {
                         .formatted(key)))
         .hasMessageContaining(key);
   }
+
+  @Test
+  void usesTheDefaultSessionOnAThreadWithoutAnActiveOne() {
+    runSql("CREATE TABLE t (id BIGINT)");
+    var writer = spark.range(2).write().format("tablelog").mode("append");
+    SparkSession previousDefault = SparkSession.getDefaultSession().get();
+    SparkSession.setDefaultSession(spark);
+    SparkSession.clearActiveSession();
+    try {
+      writer.save("lake.default.t");
+    } finally {
+      SparkSession.setDefaultSession(previousDefault);
+      SparkSession.setActiveSession(spark);
+    }
+    assertThat(queryRows("TABLE t")).containsExactlyInAnyOrder("0", "1");
+  }
 }
