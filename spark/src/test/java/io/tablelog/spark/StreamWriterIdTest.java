@@ -360,4 +360,24 @@ class StreamWriterIdTest extends StreamFixture {
   private void copyInput(String checkpoint) throws Exception {
     runStream(readInput(), "output", checkpoint, Map.of());
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH s AS (SELECT id FROM events) SELECT id, '%s' AS region FROM s",
+        "WITH s AS (SELECT id, '%s' AS region FROM events), u AS (TABLE s) TABLE u",
+        "WITH r AS (SELECT '%s' AS region) SELECT id, region FROM events CROSS JOIN r",
+        "SELECT id, region FROM events, LATERAL (SELECT '%s' AS region)"
+      })
+  void comparesConstantsAcrossCtesAndLateralSubqueries(String query) throws Exception {
+    runSql("CREATE TABLE ids AS SELECT 1L AS id");
+    spark.readStream().table("lake.default.ids").createOrReplaceTempView("events");
+    for (String region : List.of("eu", "us")) {
+      runStream(spark.sql(query.formatted(region)), "regional", region, Map.of());
+    }
+    assertThatThrownBy(
+            () -> runStream(spark.sql(query.formatted("us")), "regional", "new", Map.of()))
+        .hasMessageContaining("writer");
+    assertThat(queryRows("TABLE regional")).containsExactlyInAnyOrder("1,eu", "1,us");
+  }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
-import io.tablelog.spark.convert.Seqs;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,9 +21,13 @@ import org.apache.spark.sql.catalyst.plans.InnerLike;
 import org.apache.spark.sql.catalyst.plans.JoinType;
 import org.apache.spark.sql.catalyst.plans.LeftOuter$;
 import org.apache.spark.sql.catalyst.plans.RightOuter$;
+import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef;
+import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
+import org.apache.spark.sql.catalyst.plans.logical.LateralJoin;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
+import org.apache.spark.sql.catalyst.plans.logical.WithCTE;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.streaming.OutputMode;
 import org.apache.spark.sql.types.IntegralType;
@@ -62,7 +65,7 @@ final class QueryFingerprints {
       return List.of();
     }
     LogicalPlan input = query.logicalPlan().children().head();
-    return listBranches(input).stream()
+    return listBranches(input, Map.of()).stream()
         .flatMap(
             branch -> {
               Map<String, Object> constants = new TreeMap<>();
@@ -100,29 +103,59 @@ final class QueryFingerprints {
     }
   }
 
-  private static List<Branch> listBranches(LogicalPlan node) {
-    if (node.children().isEmpty()) {
+  private static List<Branch> listBranches(
+      LogicalPlan node, Map<Long, CTERelationDef> definitions) {
+    if (node instanceof WithCTE scope) {
+      return listScopeBranches(scope, definitions);
+    }
+    CTERelationDef definition =
+        node instanceof CTERelationRef reference ? definitions.get(reference.cteId()) : null;
+    List<LogicalPlan> children =
+        definition == null ? CollectionConverters.asJava(node.children()) : List.of(definition);
+    if (children.isEmpty()) {
       return List.of(new Branch(node, Map.of()));
     }
     List<List<Branch>> inputs =
-        Seqs.stream(node.children()).map(QueryFingerprints::listBranches).toList();
+        children.stream().map(child -> listBranches(child, definitions)).toList();
     Map<ExprId, Object> sharedConstants = new HashMap<>();
     for (int index = 0; index < inputs.size(); index++) {
       if (node instanceof Join join && isInEveryRow(join.joinType(), index)) {
-        Map<ExprId, Object> common = new HashMap<>(inputs.get(index).get(0).constants());
-        inputs
-            .get(index)
-            .forEach(branch -> common.entrySet().retainAll(branch.constants().entrySet()));
-        sharedConstants.putAll(common);
+        sharedConstants.putAll(intersectConstants(inputs.get(index)));
       }
+    }
+    if (node instanceof LateralJoin join && isInEveryRow(join.joinType(), 1)) {
+      sharedConstants.putAll(intersectConstants(listBranches(join.right().plan(), definitions)));
     }
     List<Branch> branches = new ArrayList<>();
     for (int index = 0; index < inputs.size(); index++) {
       for (Branch input : inputs.get(index)) {
-        branches.add(applyOperator(node, node.children().apply(index), input, sharedConstants));
+        branches.add(applyOperator(node, children.get(index), input, sharedConstants));
       }
     }
     return branches;
+  }
+
+  /** A definition that only subqueries refer to has sources too. */
+  private static List<Branch> listScopeBranches(
+      WithCTE scope, Map<Long, CTERelationDef> outerDefinitions) {
+    Map<Long, CTERelationDef> definitions = new HashMap<>(outerDefinitions);
+    List<Branch> branches = new ArrayList<>();
+    for (CTERelationDef definition : CollectionConverters.asJava(scope.cteDefs())) {
+      definitions.put(definition.id(), definition);
+      if (!scope.exists(
+          node ->
+              node instanceof CTERelationRef reference && reference.cteId() == definition.id())) {
+        branches.addAll(listBranches(definition, definitions));
+      }
+    }
+    branches.addAll(listBranches(scope.plan(), definitions));
+    return branches;
+  }
+
+  private static Map<ExprId, Object> intersectConstants(List<Branch> branches) {
+    Map<ExprId, Object> common = new HashMap<>(branches.get(0).constants());
+    branches.forEach(branch -> common.entrySet().retainAll(branch.constants().entrySet()));
+    return common;
   }
 
   private static boolean isInEveryRow(JoinType type, int childIndex) {
@@ -133,7 +166,7 @@ final class QueryFingerprints {
   private static Branch applyOperator(
       LogicalPlan node, LogicalPlan child, Branch input, Map<ExprId, Object> sharedConstants) {
     Map<ExprId, Object> constants = new HashMap<>(sharedConstants);
-    if (node instanceof Union) {
+    if (node instanceof Union || node instanceof CTERelationRef) {
       for (int index = 0; index < node.output().size(); index++) {
         ExprId column = node.output().apply(index).exprId();
         input
