@@ -9,7 +9,10 @@ import io.tablelog.testing.KnownBugs;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Observation;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.functions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -209,5 +212,51 @@ class RerunTest extends SparkFixture {
         () ->
             assertThatCode(() -> runBatch(1, "INSERT INTO t SELECT 1")).doesNotThrowAnyException());
     assertThat(queryRows("TABLE t")).containsExactly("1,null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "append",
+        "create",
+        "createOrReplace",
+        "mergeInto",
+        "INSERT INTO t SELECT * FROM observed",
+        "WITH s AS (TABLE observed) INSERT INTO t SELECT * FROM s"
+      })
+  void completesTheObservationOfARerun(String write) throws Exception {
+    assertThat(countObservedRows(write)).isEqualTo(3);
+    assertThat(countObservedRows(write)).isZero();
+    assertThat(queryRows(write.startsWith("create") ? "TABLE created" : "TABLE t")).hasSize(3);
+  }
+
+  private long countObservedRows(String write) throws Exception {
+    Observation observation = new Observation();
+    Dataset<Long> rows =
+        spark.range(3).observe(observation, functions.expr("count_if(id >= 0) AS row_count"));
+    rows.createOrReplaceTempView("observed");
+    runSql("SET spark.tablelog.writerId=nightly", "SET spark.tablelog.batchNumber=1");
+    switch (write) {
+      case "append" -> rows.writeTo("t").append();
+      case "create" -> rows.writeTo("created").create();
+      case "createOrReplace" -> rows.writeTo("created").createOrReplace();
+      case "mergeInto" ->
+          rows.as("s")
+              .mergeInto("t", functions.expr("t.id = s.id"))
+              .whenNotMatched()
+              .insertAll()
+              .merge();
+      default -> runSql(write);
+    }
+    spark.sparkContext().listenerBus().waitUntilEmpty();
+    assertThat(observation.future().isCompleted()).isTrue();
+    return (Long) observation.getAsJava().get("row_count");
+  }
+
+  @Test
+  void recognizesRerunWhoseInputCannotBeResolved() {
+    runBatch(1, "INSERT INTO t VALUES (1)");
+    runBatch(1, "INSERT INTO t SELECT * FROM t VERSION AS OF 99");
+    assertLastCommit(2, true);
   }
 }

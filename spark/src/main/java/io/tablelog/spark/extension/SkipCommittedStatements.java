@@ -74,7 +74,8 @@ final class SkipCommittedStatements extends Rule<LogicalPlan> {
     Supplier<Optional<Runnable>> planAction =
         () ->
             RetryableWrite.planRerun(target, options, operation)
-                .map(action -> SkipCommittedWrites.addRefresh(action, relation));
+                .map(action -> SkipCommittedWrites.addRefresh(action, relation))
+                .map(action -> SkippedObservations.addCompletion(action, statement));
     if (StreamingQueries.listForeachBatchQueries().findAny().isEmpty()) {
       return planAction.get().map(CommittedStatement::new);
     }

@@ -30,6 +30,7 @@ final class SkipCommittedWrites extends SparkStrategy {
             : WriteStatements.findTarget(plan).orElse(plan);
     return Seqs.collect(
         planRerun(plan).stream()
+            .map(action -> SkippedObservations.addCompletion(action, plan))
             .map(action -> new DriverActionExec("CommittedWrite", addRefresh(action, target))));
   }
 
