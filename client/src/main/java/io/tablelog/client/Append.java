@@ -12,7 +12,8 @@ import java.util.concurrent.CopyOnWriteArraySet;
 
 /**
  * A blind append. It reads nothing, and costs one log write. Its only conflict is a schema change
- * that gives the name of one of its fields to another field.
+ * that gives the name of one of its fields to another field, or that turns off deletion vectors
+ * which it adds.
  *
  * <pre>{@code
  * try (Append append = table.beginAppend()) {
@@ -65,7 +66,7 @@ public final class Append implements TableWrite {
 
   @Override
   public CompletableFuture<Committed> commitBatchAsync(BatchId batch) {
-    return commit.sendRequest(batch, CommitRequest::newBuilder, this::createDefaultCheck);
+    return commit.sendRequest(batch, CommitRequest::newBuilder, this::createCheck);
   }
 
   @Override
@@ -77,6 +78,11 @@ public final class Append implements TableWrite {
   @Override
   public void close() {
     var unused = commit.close();
+  }
+
+  private DefinitionCheck createCheck() {
+    return DefinitionChecks.combineChecks(
+        List.of(commit.getDefinitionCheck(this::createDefaultCheck), commit.createVectorCheck()));
   }
 
   private DefinitionCheck createDefaultCheck() {

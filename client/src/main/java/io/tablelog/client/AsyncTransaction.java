@@ -450,14 +450,9 @@ public final class AsyncTransaction {
             check ->
                 checks.add(current -> check.findConflict(altered == null ? current : altered)));
       }
-      if (isWrite && commit.hasAddedVectors()) {
-        checks.add(
-            current ->
-                TableProperties.allowsDeletionVectors(altered == null ? current : altered)
-                        || !commit.addsFirstVector()
-                    ? Optional.empty()
-                    : Optional.of(
-                        "The table has turned off deletion vectors, which this transaction adds"));
+      DefinitionCheck vectorCheck = commit.createVectorCheck();
+      if (isWrite && !vectorCheck.equals(DefinitionCheck.NONE)) {
+        checks.add(current -> vectorCheck.findConflict(altered == null ? current : altered));
       }
       return DefinitionChecks.combineChecks(checks);
     }

@@ -16,10 +16,12 @@ import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.schema.TableProperties;
 import io.tablelog.core.schema.Utf8Text;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -106,7 +108,7 @@ final class PendingCommit {
     return operation;
   }
 
-  private synchronized DefinitionCheck getDefinitionCheck(Supplier<DefinitionCheck> defaultCheck) {
+  synchronized DefinitionCheck getDefinitionCheck(Supplier<DefinitionCheck> defaultCheck) {
     return definitionCheck != null ? definitionCheck : defaultCheck.get();
   }
 
@@ -196,12 +198,19 @@ final class PendingCommit {
     return hasAddedFiles;
   }
 
-  synchronized boolean hasAddedVectors() {
-    return hasAddedVectors;
+  /** Rejects a definition that does not allow the deletion vectors which have been added. */
+  synchronized DefinitionCheck createVectorCheck() {
+    if (!hasAddedVectors) {
+      return DefinitionCheck.NONE;
+    }
+    return definition ->
+        TableProperties.allowsDeletionVectors(definition) || !addsFirstVector()
+            ? Optional.empty()
+            : Optional.of("The table has turned off deletion vectors, which this commit adds");
   }
 
   /** Returns whether a path that has no deletion vector would get one. */
-  synchronized boolean addsFirstVector() {
+  private synchronized boolean addsFirstVector() {
     return added.listFiles().stream()
         .anyMatch(file -> hasVector(file) && !hasVector(removed.findFile(file)));
   }
@@ -251,19 +260,19 @@ final class PendingCommit {
   /**
    * Commits the files in the request that {@code template} starts. The template runs under this
    * object's lock, so whatever else that lock guards is frozen together with the files. So does
-   * {@code defaultCheck}, which applies unless a check has been set.
+   * {@code createCheck}.
    */
   CompletableFuture<Committed> sendRequest(
       BatchId batch,
       Supplier<CommitRequest.Builder> template,
-      Supplier<DefinitionCheck> defaultCheck) {
+      Supplier<DefinitionCheck> createCheck) {
     return Futures.callOperation(
         () -> {
           boolean isFirstCall;
           SentRequest attempt;
           synchronized (this) {
             isFirstCall = sent == null;
-            attempt = prepareRequest(batch, template, defaultCheck);
+            attempt = prepareRequest(batch, template, createCheck);
           }
           return attempt
               .request()
@@ -315,7 +324,7 @@ final class PendingCommit {
   private synchronized SentRequest prepareRequest(
       BatchId batch,
       Supplier<CommitRequest.Builder> template,
-      Supplier<DefinitionCheck> defaultCheck) {
+      Supplier<DefinitionCheck> createCheck) {
     if (sent != null) {
       checkState(
           sent.batch().equals(batch),
@@ -339,7 +348,7 @@ final class PendingCommit {
             .thenCombine(
                 addFileSets(request, COMMIT_INLINE_FACTOR * maxUnstagedByteCount),
                 (present, listed) -> session.labelRequest(request, batch, label));
-    sent = new SentRequest(batch, getDefinitionCheck(defaultCheck), staged);
+    sent = new SentRequest(batch, createCheck.get(), staged);
     return sent;
   }
 

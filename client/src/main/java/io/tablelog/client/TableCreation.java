@@ -1,5 +1,7 @@
 package io.tablelog.client;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
@@ -9,6 +11,7 @@ import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.Creation;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableProperties;
 import io.tablelog.storage.ObjectStore;
 import java.util.Collection;
 import java.util.List;
@@ -97,6 +100,11 @@ public final class TableCreation implements TableWrite {
 
   @Override
   public void addFiles(Collection<DataFile> files) {
+    checkState(
+        TableProperties.allowsDeletionVectors(getDefinition())
+            || files.stream().allMatch(file -> file.findDeletionVector().isEmpty()),
+        "Table %s has the property deletion-vectors=false, but an added file has a vector",
+        session.getName());
     commit.addFiles(files);
   }
 
@@ -112,7 +120,8 @@ public final class TableCreation implements TableWrite {
 
   @Override
   public CompletableFuture<Committed> commitBatchAsync(BatchId batch) {
-    return commit.sendRequest(batch, request::clone, () -> DefinitionCheck.NONE);
+    return commit.sendRequest(
+        batch, request::clone, () -> commit.getDefinitionCheck(() -> DefinitionCheck.NONE));
   }
 
   @Override

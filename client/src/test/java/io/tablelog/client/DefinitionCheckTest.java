@@ -321,6 +321,41 @@ class DefinitionCheckTest extends InterceptedFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appendsNoVectorWhileVectorsAreOff(boolean hasCustomCheck) {
+    try (Append append = table.beginAppend()) {
+      if (hasCustomCheck) {
+        append.setDefinitionCheck(DefinitionCheck.NONE);
+      }
+      append.addFile(createFileWithVector(append.getFileAllocator()));
+      other.alterTable(setProperty("deletion-vectors", "false"));
+
+      assertThatThrownBy(append::commitWithoutBatchId)
+          .isInstanceOf(CommitConflictException.class)
+          .hasMessageContaining("deletion vectors");
+      other.alterTable(setProperty("deletion-vectors", "true"));
+      assertThat(append.commitWithoutBatchId().version()).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void createsNoTableWithAVectorWhileVectorsAreOff() {
+    try (TableCreation creation =
+        catalog.beginCreateOrReplace(
+            "tags", TestFiles.DEFINITION.applyChanges(setProperty("deletion-vectors", "false")))) {
+      DataFile file = createFileWithVector(creation.getFileAllocator());
+
+      assertThatThrownBy(() -> creation.addFile(file))
+          .hasMessageContaining("deletion-vectors=false");
+    }
+  }
+
+  private static DataFile createFileWithVector(FileAllocator allocator) {
+    return TestFiles.createFile(allocator.allocatePath(), "a")
+        .withDeletionVector(new DeletionVector(allocator.allocateVectorPath(), 4, 40, 1, 1000));
+  }
+
   @Test
   void checksTheHeadItselfOnceACommitterHasIgnoredTheCondition() {
     AsyncTable handle = intercepted.loadTable("tags").join();
