@@ -1,24 +1,23 @@
 # Commits to many unloaded tables exhausted a server's heap
 
-**Partly open.**
-
 **Found by** a model tester.
 
-**Symptom.** A new server ran out of heap when writers appended to many tables with log tails of 12 MB, and some commits never finished.
+**Symptom.** A new server ran out of heap when many tables with log tails of 12 MB got their first commits or Iceberg loads, and some requests never finished.
 
-**Cause.** Over its limit, a load waited only for the reads of other tables, although commits and checkpoints also keep a table in memory. Nothing limited concurrent checkpoints.
+**Cause.** Over its limit, a load waited only for the reads of other tables, and later for any request but only for 5 s. Nothing limited concurrent checkpoints.
+A queued Iceberg load kept its table's state after the table was unloaded, so the limit did not count it.
 
-**Fix.** A load waits for all requests and checkpoints, for up to 5 s. Checkpoints share a limit in bytes.
+**Fix.** An Iceberg load keeps its table loaded and counted. No table loads while those with a checkpoint, or with a commit or Iceberg load older than 5 s, exceed the limit; after 30 s its request is refused as overload.
+Checkpoints share a limit in bytes.
 
-| Heap | Tables | Before | After, one run each |
-|---|---|---|---|
-| 1 GiB | 100 | `OutOfMemoryError`, and one writer still waiting | All commit, with no heap error |
-| 576 MiB | 100 | not run | Two commits fail with `OutOfMemoryError` |
-| 256 MiB | 32 | Eight writers still waiting after 70 s | All commit, and a checkpoint fails with `OutOfMemoryError` |
+| Requests | Heap | Tables | Before, one run each | After |
+|---|---|---|---|---|
+| Iceberg loads | 768 MiB | 64 | `OutOfMemoryError`, and no load succeeded in 70 s | All succeed in 24 s |
+| Commits | 256 MiB | 32 | All commit, with one `OutOfMemoryError` | All commit without one, in 34 full collections |
 
-**Open.** The limit is soft: a load starts after 5 s in any case, and running loads have a fifth of the heap of their own. I infer that this, with a full cache, exceeds small heaps.
-Concurrent first Iceberg loads of such tables still exhausted 1 GiB. That cause is not established, and no test shows it. Queued loads keep their table's state after it is unloaded, which the limit does not count.
+**Limits.** Tables that are never idle but keep up with their requests, and tables held only by reads, delay a load for just 5 s: waiting for them could starve it or deadlock.
+Replays for time travel count only once they end. 64 concurrent ones did not exhaust 512 MiB.
 
-**Cost.** Over the limit, a first load can wait 5 s. A slow checkpoint of a long tail delays those of other tables.
+**Cost.** Over the limit, a first load can wait 35 s and then fail with a retryable error. A slow checkpoint of a long tail delays those of other tables.
 
-**Test.** `StateMemoryTest.loadsNoTableWhileCommitsKeepTooManyStates` and `writesOneLargeCheckpointAtATime`. `keepsItsLimitWhileCommitsOutlastTheWaitOfLoads` is an expected failure.
+**Test.** `StateMemoryTest.keepsItsLimitWhileCommitsOutlastTheWaitOfLoads`, `loadsNoTableWhileExportsKeepTooManyStates`, `loadsNoTableWhileCommitsKeepTooManyStates` and `writesOneLargeCheckpointAtATime`.

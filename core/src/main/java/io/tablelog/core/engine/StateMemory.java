@@ -8,6 +8,7 @@ import io.tablelog.core.part.LoadLimiter;
 import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.ServiceException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -35,6 +37,11 @@ final class StateMemory {
 
   /** Limits the wait of a load, whose own request may hold the scan memory that a read needs. */
   static final Duration READ_WAIT_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A backlog may depend on another server's loads, so a load that waits for it must time out. */
+  private static final Duration BACKLOG_WAIT_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(50);
 
   private record Usage(TableEngine engine, long idleNanos) {}
 
@@ -75,7 +82,8 @@ final class StateMemory {
         BYTES_PER_LOAD,
         isRetry ? LoadPriority.BULK : LoadPriority.INTERACTIVE,
         scheduler,
-        urgency -> awaitMemory().thenCompose(unused -> load.get()));
+        urgency ->
+            awaitMemory().thenCompose(unused -> awaitBacklog()).thenCompose(unused -> load.get()));
   }
 
   /** Starts {@code write}, for a tail of {@code tailByteCount}, once others leave room for it. */
@@ -123,6 +131,42 @@ final class StateMemory {
         });
   }
 
+  /**
+   * Waits until the tables with a backlog, besides the largest, fit the limit. Tables that keep up
+   * with their requests do not count, because they may never be idle.
+   */
+  private CompletableFuture<Void> awaitBacklog() {
+    long startNanos = scheduler.getNanoTime();
+    return Futures.repeatStep(
+        () -> {
+          if (!mayExceedLimit || !exceedsLimit(engine -> engine.hasBacklog(READ_WAIT_TIMEOUT))) {
+            return completedFuture(false);
+          }
+          if (scheduler.getNanoTime() - startNanos >= BACKLOG_WAIT_TIMEOUT.toNanos()) {
+            throw new ServiceException(
+                ServiceException.Code.OVERLOADED,
+                "The table cannot be loaded: the log tails of other tables in use exceed maxByteCount="
+                    + maxByteCount);
+          }
+          return scheduler
+              .completeAfter(BACKLOG_POLL_INTERVAL)
+              .thenRun(this::enforceLimit)
+              .thenApply(unused -> true);
+        });
+  }
+
+  /**
+   * Returns whether the tables that match {@code filter}, besides the largest, exceed the limit.
+   */
+  private boolean exceedsLimit(Predicate<TableEngine> filter) {
+    LongSummaryStatistics byteCounts =
+        engines.values().stream()
+            .filter(filter)
+            .mapToLong(TableEngine::estimateStateBytes)
+            .summaryStatistics();
+    return byteCounts.getCount() > 1 && byteCounts.getSum() - byteCounts.getMax() > maxByteCount;
+  }
+
   /** Yields whether it had to wait, and the tables besides the largest still exceed the limit. */
   private CompletableFuture<Boolean> freeMemory() {
     CompletableFuture<Void> work =
@@ -137,11 +181,7 @@ final class StateMemory {
     return work.thenApplyAsync(
         unused -> {
           enforceLimit();
-          LongSummaryStatistics byteCounts =
-              engines.values().stream()
-                  .mapToLong(TableEngine::estimateStateBytes)
-                  .summaryStatistics();
-          return byteCounts.getSum() - byteCounts.getMax() > maxByteCount;
+          return exceedsLimit(engine -> true);
         },
         scheduler);
   }

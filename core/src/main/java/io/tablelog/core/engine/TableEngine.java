@@ -57,6 +57,8 @@ public final class TableEngine implements TableBackend {
   /** After this time without a log object, a checkpoint competes with no committer. */
   private static final Duration MIN_IDLE_CHECKPOINT_AGE = Duration.ofMinutes(1);
 
+  private record Operation(CompletableFuture<Void> ended, long startNanos, boolean isRead) {}
+
   private final String name;
   private final EngineResources resources;
   private final ObjectStore store;
@@ -74,7 +76,7 @@ public final class TableEngine implements TableBackend {
   private final SnapshotReader reader;
   private final String serverAddress;
   private final boolean server;
-  private final Set<CompletableFuture<?>> pendingOperations = ConcurrentHashMap.newKeySet();
+  private final Set<Operation> pendingOperations = ConcurrentHashMap.newKeySet();
   private final AtomicLong reportedByteCount = new AtomicLong();
   private final AtomicBoolean hasStartedIdleCheckpoint = new AtomicBoolean();
   private volatile long lastUseNanos;
@@ -216,7 +218,15 @@ public final class TableEngine implements TableBackend {
 
   /** Like {@link #confirmHead}, but does not keep an idle table in memory. */
   public CompletableFuture<TableState> refreshHead() {
-    return trackOperation(probe::confirmHead);
+    return trackOperation(/* isRead= */ false, probe::confirmHead);
+  }
+
+  /**
+   * Runs {@code operation} on the confirmed head, which counts as memory in use until it ends. The
+   * failures of {@code operation} are not translated.
+   */
+  public <T> CompletableFuture<T> runAtHead(Function<TableState, CompletableFuture<T>> operation) {
+    return retainState(/* isRead= */ false, () -> confirmHead().thenCompose(operation));
   }
 
   /**
@@ -323,7 +333,16 @@ public final class TableEngine implements TableBackend {
   }
 
   List<CompletableFuture<?>> listPendingOperations() {
-    return List.copyOf(pendingOperations);
+    return pendingOperations.stream().<CompletableFuture<?>>map(Operation::ended).toList();
+  }
+
+  /** Returns whether a checkpoint runs, or an operation other than a read is {@code minAge} old. */
+  boolean hasBacklog(Duration minAge) {
+    long cutoffNanos = scheduler.getNanoTime() - minAge.toNanos();
+    return !awaitCheckpoint().isDone()
+        || pendingOperations.stream()
+            .anyMatch(
+                operation -> !operation.isRead() && operation.startNanos() - cutoffNanos <= 0);
   }
 
   long getLastUseNanos() {
@@ -431,28 +450,35 @@ public final class TableEngine implements TableBackend {
 
   private <T> CompletableFuture<T> serveRead(
       RequestContext context, Function<ReadExecution<T>, CompletableFuture<T>> read) {
-    return serveRequest(() -> ReadExecution.runRead(name, context, resources, read));
+    lastUseNanos = scheduler.getNanoTime();
+    return trackOperation(
+        /* isRead= */ true, () -> ReadExecution.runRead(name, context, resources, read));
   }
 
   private <T> CompletableFuture<T> serveRequest(Supplier<CompletableFuture<T>> operation) {
     lastUseNanos = scheduler.getNanoTime();
-    return trackOperation(operation);
+    return trackOperation(/* isRead= */ false, operation);
   }
 
-  @SuppressWarnings("CollectionUndefinedEquality") // Futures are compared by identity.
-  private <T> CompletableFuture<T> trackOperation(Supplier<CompletableFuture<T>> operation) {
-    CompletableFuture<Void> ended = new CompletableFuture<>();
-    pendingOperations.add(ended);
+  private <T> CompletableFuture<T> trackOperation(
+      boolean isRead, Supplier<CompletableFuture<T>> operation) {
+    return retainState(isRead, operation)
+        .exceptionally(
+            failure -> {
+              throw translateFailure(Futures.unwrapFailure(failure));
+            });
+  }
+
+  private <T> CompletableFuture<T> retainState(
+      boolean isRead, Supplier<CompletableFuture<T>> operation) {
+    Operation pending = new Operation(new CompletableFuture<>(), scheduler.getNanoTime(), isRead);
+    pendingOperations.add(pending);
     return Futures.callOperation(operation)
-        .handle(
+        .whenComplete(
             (result, failure) -> {
-              pendingOperations.remove(ended);
+              pendingOperations.remove(pending);
               reportGrowth();
-              ended.complete(null);
-              if (failure != null) {
-                throw translateFailure(Futures.unwrapFailure(failure));
-              }
-              return result;
+              pending.ended().complete(null);
             });
   }
 

@@ -38,13 +38,13 @@ import io.tablelog.core.runtime.ManualScheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
 import io.tablelog.core.service.RequestContext;
+import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.TableState;
 import io.tablelog.core.state.TableVersion;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.PrefixedObjectStore;
 import io.tablelog.storage.StorageException;
-import io.tablelog.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -53,6 +53,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -225,16 +226,48 @@ class StateMemoryTest {
   }
 
   @Test
-  void keepsItsLimitWhileCommitsOutlastTheWaitOfLoads() throws Exception {
-    EnginePool server =
-        startServerWithDelayedWrites("/log/", new CompletableFuture<>(), new HashSet<>());
-    var unused = startCommits(server);
+  void keepsItsLimitWhileCommitsOutlastTheWaitOfLoads() {
+    CompletableFuture<Void> writeDelay = new CompletableFuture<>();
+    EnginePool server = startServerWithDelayedWrites("/log/", writeDelay, new HashSet<>());
+    List<CompletableFuture<CommitResponse>> responses = startCommits(server);
 
-    scheduler.runFor(StateMemory.READ_WAIT_TIMEOUT.multipliedBy(TABLE_NAMES.size()));
+    scheduler.runFor(Duration.ofMinutes(5));
 
-    KnownBugs.expectFailure(
-        "log-commits-to-cold-tables-exhaust-heap",
-        () -> assertThat(sumTailBytes(server)).isLessThan(MAX_STATE_BYTE_COUNT));
+    assertThat(sumTailBytes(server)).isLessThan(MAX_STATE_BYTE_COUNT);
+    assertThat(Iterables.getLast(responses))
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .havingCause()
+        .hasFieldOrPropertyWithValue("code", ServiceException.Code.OVERLOADED);
+    writeDelay.complete(null);
+    assertThat(awaitResult(Futures.collectResults(startCommits(server))))
+        .allMatch(CommitResponse::hasAccepted);
+  }
+
+  @Test
+  void loadsNoTableWhileExportsKeepTooManyStates() {
+    EnginePool writer = startServer(Long.MAX_VALUE);
+    TABLE_NAMES.forEach(name -> writeTable(writer, name));
+    EnginePool server = startServer(MAX_STATE_BYTE_COUNT);
+    CompletableFuture<Void> exportDelay = new CompletableFuture<>();
+    AtomicLong tailByteCount = new AtomicLong();
+    List<CompletableFuture<Void>> exports = new ArrayList<>();
+    for (String name : TABLE_NAMES) {
+      exports.add(
+          server
+              .getEngine(name)
+              .runAtHead(
+                  head -> {
+                    tailByteCount.addAndGet(head.tail().getByteCount());
+                    return exportDelay;
+                  }));
+    }
+    scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(tailByteCount).hasValueBetween(1, MAX_STATE_BYTE_COUNT);
+
+    exportDelay.complete(null);
+    assertThat(awaitResult(Futures.collectResults(exports))).hasSameSizeAs(TABLE_NAMES);
   }
 
   @Test

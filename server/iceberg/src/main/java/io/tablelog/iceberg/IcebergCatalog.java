@@ -66,17 +66,14 @@ public final class IcebergCatalog implements AutoCloseable {
     ExportedTable table = new ExportedTable(resources, reference.table(), icebergFormat);
     TableEngine engine = resources.pool().getEngine(reference.table());
     if (reference.selector().isEmpty()) {
-      return engine
-          .confirmHead()
-          .thenCompose(head -> getExporter(table, head).loadHead(head, maxStaleness, context));
+      return engine.runAtHead(
+          head -> getExporter(table, head).loadHead(head, maxStaleness, context));
     }
     return engine
         .readSnapshot(reference.selector().get(), context)
         .thenCompose(
             selected ->
-                engine
-                    .confirmHead()
-                    .thenCompose(head -> loadVersion(table, head, selected.getVersion(), context)));
+                engine.runAtHead(head -> loadVersion(table, head, selected.getVersion(), context)));
   }
 
   /** Writes a {@link StandaloneExport}. */
