@@ -1,9 +1,11 @@
 package io.tablelog.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.BatchId;
+import io.tablelog.testing.KnownBugs;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -249,6 +251,33 @@ class ForeachBatchTest extends StreamFixture {
     registerHook(this::commitBatchJob);
     assertEveryRunRefused(
         readInput().selectExpr("run_hook(id) AS id", "p"), ForeachBatchTest::appendRows);
+  }
+
+  @Test
+  void replaysCommitThatTheFirstReleaseMadeAfterADowngrade() throws Exception {
+    runQuery(readInput(), ForeachBatchTest::appendRows);
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    // The first release commits without a source id.
+    runQuery(
+        readInput(),
+        (rows, epoch) ->
+            catalog.loadTable("output").commitFiles(List.of(), BatchId.of("loader", epoch)));
+    deleteFromCheckpoint("commits/1");
+    long expectedVersion = getVersion("output");
+    KnownBugs.expectFailure(
+        "streams-downgraded-foreachbatch-refuses-replay",
+        () ->
+            assertThatCode(() -> runQuery(readInput(), ForeachBatchTest::appendRows))
+                .doesNotThrowAnyException());
+    runQuery(
+        readInput(),
+        (rows, epoch) ->
+            rows.writeTo("output")
+                .option("writer-id", "loader")
+                .option("batch-number", epoch)
+                .option("source-id", "replay")
+                .append());
+    assertThat(getVersion("output")).isEqualTo(expectedVersion);
   }
 
   private void commitBatchJob() {
