@@ -60,6 +60,7 @@ public final class TablelogCatalog
   @Override
   public void initialize(String catalogName, CaseInsensitiveStringMap catalogOptions) {
     SparkVersions.checkSupported();
+    PlanRowChanges.ensureRegistered();
     name = catalogName;
     options = catalogOptions;
   }

@@ -207,11 +207,23 @@ class RerunTest extends SparkFixture {
     SparkSession.setActiveSession(spark);
     runBatch(1, "INSERT INTO t SELECT 1");
     runSql("ALTER TABLE t ADD COLUMN tag STRING");
+    runBatch(1, "INSERT INTO t SELECT 1");
+    assertLastCommit(2, true);
+    spark = createSessionWithoutExtension();
+    SparkSession.setActiveSession(spark);
+    spark.conf().unset("spark.sql.defaultCatalog");
+    runSql("USE lake");
+    runBatch(1, "INSERT INTO t SELECT 1");
+    assertLastCommit(2, true);
+    spark = createSessionWithoutExtension();
+    SparkSession.setActiveSession(spark);
+    spark.conf().unset("spark.sql.defaultCatalog");
     KnownBugs.expectFailure(
         "reports-rerun-after-add-column-fails",
         () ->
-            assertThatCode(() -> runBatch(1, "INSERT INTO t SELECT 1")).doesNotThrowAnyException());
-    assertThat(queryRows("TABLE t")).containsExactly("1,null");
+            assertThatCode(() -> runBatch(1, "INSERT INTO lake.default.t SELECT 1"))
+                .doesNotThrowAnyException());
+    assertThat(queryRows("TABLE lake.default.t")).containsExactly("1,null");
   }
 
   @ParameterizedTest

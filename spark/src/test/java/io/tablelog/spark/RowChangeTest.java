@@ -601,6 +601,14 @@ class RowChangeTest extends SparkFixture {
     KnownBugs.expectFailure(
         "spark-add-jar-refuses-reordered-struct",
         () -> assertThatCode(() -> runSql(update)).doesNotThrowAnyException());
+    runSql("UPDATE u SET s = named_struct('tags', array('c'), 'id', 3)");
+    assertThat(queryRows("SELECT s.id, s.tags[0] FROM u")).containsExactly("3,c");
+    runSql(
+        "MERGE INTO u USING u o ON u.s.id = o.s.id WHEN MATCHED THEN UPDATE SET s = named_struct('tags', array('d'), 'id', o.s.id + 1)");
+    assertThat(queryRows("SELECT s.id, s.tags[0] FROM u")).containsExactly("4,d");
+    assertThatThrownBy(
+            () -> runSql("UPDATE u SET s = named_struct('tags', array(uuid(1)), 'id', 5)"))
+        .hasMessageContaining("cannot honour the seed");
   }
 
   private void assignValue(Column value) {

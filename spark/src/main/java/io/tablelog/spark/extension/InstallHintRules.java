@@ -43,23 +43,26 @@ final class InstallHintRules extends Rule<LogicalPlan> {
   }
 
   private static synchronized void appendRules(Analyzer analyzer) {
-    if (hasRules(analyzer)) {
-      return;
+    if (!hasRules(analyzer)) {
+      setRules(
+          analyzer,
+          "hintResolutionRules",
+          Stream.concat(
+              Seqs.stream(analyzer.hintResolutionRules()),
+              SessionRules.createHintRules().stream()));
     }
+  }
+
+  static void setRules(Analyzer analyzer, String fieldName, Stream<Rule<LogicalPlan>> rules) {
     Field field =
         Stream.<Class<?>>iterate(analyzer.getClass(), Objects::nonNull, Class::getSuperclass)
             .flatMap(type -> Arrays.stream(type.getDeclaredFields()))
-            .filter(candidate -> candidate.getName().equals("hintResolutionRules"))
+            .filter(candidate -> candidate.getName().equals(fieldName))
             .findFirst()
             .orElseThrow();
     field.setAccessible(true);
     try {
-      field.set(
-          analyzer,
-          Seqs.collect(
-              Stream.concat(
-                  Seqs.stream(analyzer.hintResolutionRules()),
-                  SessionRules.createHintRules().stream())));
+      field.set(analyzer, Seqs.collect(rules));
     } catch (IllegalAccessException e) {
       throw new IllegalStateException("Cannot add the connector's rules to " + field, e);
     }

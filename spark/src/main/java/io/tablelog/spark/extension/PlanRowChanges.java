@@ -37,19 +37,23 @@ public final class PlanRowChanges extends SparkStrategy {
   }
 
   /**
-   * Adds this strategy and {@link PlanMultiInserts} to an active session that lacks the connector's
-   * rules, as after ADD JAR.
+   * Adds the strategies for writes and {@link AddJarRules} to an active session that lacks the
+   * connector's rules, as after ADD JAR.
    */
   public static synchronized void ensureRegistered() {
+    if (SchemaEvolution.hasAnalyzerRule()) {
+      return;
+    }
     var methods = SparkSession.active().experimental();
-    if (!SchemaEvolution.hasAnalyzerRule()
-        && !methods.extraStrategies().exists(PlanRowChanges.class::isInstance)) {
+    if (!methods.extraStrategies().exists(PlanRowChanges.class::isInstance)) {
       methods.extraStrategies_$eq(
           Seqs.collect(
               Stream.concat(
-                  Stream.of(new PlanRowChanges(), new PlanMultiInserts()),
+                  Stream.of(
+                      new PlanRowChanges(), new PlanMultiInserts(), new SkipCommittedWrites()),
                   Seqs.stream(methods.extraStrategies()))));
     }
+    AddJarRules.installRules(SparkSession.active().sessionState().analyzer());
   }
 
   @Override
