@@ -35,8 +35,9 @@ record StatisticsLoader(TableSession session, StatisticsSelection statistics, lo
         .thenCompose(
             loaded ->
                 Iterables.any(loaded, DataFile::omitsStatistics)
-                    // This read fails if the version has expired. Otherwise the committer rejects
-                    // the file.
+                    // This read fails if the version has expired. Otherwise the statistics were
+                    // lost
+                    // with a baseline, or the committer refuses the file.
                     ? session
                         .sendRead(ReadRequest.newBuilder().setVersion(version))
                         .thenApply(unused -> loaded)

@@ -32,6 +32,7 @@ final class ErasureModel {
   private long retentionVersion = 1;
   private long baselineSequence;
   private boolean hasLostBaseline;
+  private List<DataFile> filesWithLostStatistics = List.of();
   private int baselineVersion;
   private long sweptSequence;
   private int redactedCount;
@@ -144,12 +145,14 @@ final class ErasureModel {
                             && (!file.omitsStatistics() || mayHaveLostStatistics(file))),
         "erasure: the baseline differs from its version",
         number);
+    filesWithLostStatistics = files.stream().filter(DataFile::omitsStatistics).toList();
   }
 
   /** The checkpoint from which a repair starts has the statistics of each file that stayed live. */
   private boolean mayHaveLostStatistics(DataFile file) {
-    return hasLostBaseline
-        && versions.stream().skip(baselineVersion).anyMatch(later -> !later.hasFile(file));
+    return filesWithLostStatistics.contains(file)
+        || (hasLostBaseline
+            && versions.stream().skip(baselineVersion).anyMatch(later -> !later.hasFile(file)));
   }
 
   private void checkRedaction(int sequence) {

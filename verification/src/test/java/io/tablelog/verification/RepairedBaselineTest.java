@@ -12,10 +12,8 @@ import io.tablelog.core.log.LogHint;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.storage.PrefixedObjectStore;
-import io.tablelog.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Uses a retained version whose lost baseline was replaced at the same sequence. */
@@ -58,19 +56,44 @@ class RepairedBaselineTest extends ScenarioTest {
   }
 
   @Test
-  void restoresTheVersion() throws Exception {
+  void restoresTheVersion() {
     long version = createBaseline();
+    DataFile original = scanFiles(startClient(), version).get(0);
     deleteAndRepairBaseline(version);
 
-    CompletableFuture<?> restore = openTable().table.restoreVersion(version, createBatchId());
-    loop.runUntil(restore::isDone, Duration.ofMinutes(1));
+    long head = restoreVersion(version);
+    writeCheckpoint();
 
-    KnownBugs.expectFailure(
-        "cleanup-repaired-baseline-refuses-restore", () -> assertThat(restore).isCompleted());
-    assertThat(restore)
-        .failsWithin(Duration.ZERO)
-        .withThrowableThat()
-        .withMessageContaining("Overwrite the table with a query");
+    assertThat(scanFiles(startClient(), head))
+        .singleElement()
+        .matches(DataFile::omitsStatistics)
+        .matches(file -> file.isCopyOf(original));
+  }
+
+  @Test
+  void erasesARestoredFileThatALaterBaselineHolds() {
+    long version = createBaseline();
+    deleteAndRepairBaseline(version);
+    DataFile restored = scanFiles(startClient(), restoreVersion(version)).get(0);
+    appendAndClose("c");
+    deleteRows("c");
+    loop.advanceTime(Duration.ofDays(9));
+    runCleanup(CleanupOptions.DEFAULT.withFullSweep(true));
+    assertThat(hasObject(restored)).isTrue();
+
+    deleteRows("a");
+    loop.advanceTime(Duration.ofDays(9));
+    runCleanup(CleanupOptions.DEFAULT);
+
+    assertThat(hasObject(restored)).isFalse();
+  }
+
+  private long restoreVersion(long version) {
+    return loop.awaitResult(openTable().table.restoreVersion(version, createBatchId())).version();
+  }
+
+  private void writeCheckpoint() {
+    loop.awaitResult(startClient().getEngine().writeCheckpoint());
   }
 
   private static ReadRequest.Builder createRead(long version) {

@@ -32,28 +32,18 @@ public final class Baselines {
   /** Writes a baseline of {@code state}, reads all of it back, and returns its manifest. */
   public static CompletableFuture<PartReference> writeBaseline(
       TableState state, PartStore parts, long leaseId) {
-    boolean buildsOnRecoveredBaseline =
-        !state.base().reference().hasManifest()
-            && state.base().manifest().getFiles().getPartsList().stream()
-                .anyMatch(part -> !part.getFiles().hasBody());
-    return writeBaseline(
-        state,
-        state.getVersion(),
-        buildsOnRecoveredBaseline ? PartLayout.ROWS : PartLayout.COLUMNS,
-        parts,
-        leaseId);
+    return writeBaseline(state, state.getVersion(), parts, leaseId);
   }
 
   /**
    * Like the other form, for a state whose file index has been changed up to {@code indexVersion}.
-   * Only {@link PartLayout#ROWS} can hold files whose statistics are lost.
    */
   public static CompletableFuture<PartReference> writeBaseline(
-      TableState state, long indexVersion, PartLayout layout, PartStore parts, long leaseId) {
+      TableState state, long indexVersion, PartStore parts, long leaseId) {
     PartWriter writer = PartWriter.createPrefixWriter(parts, getKeyPrefix(leaseId));
     return state
         .files()
-        .writeCheckpoint(indexVersion, layout, writer, /* rewriteAll= */ true)
+        .writeCheckpoint(indexVersion, PartLayout.COLUMNS, writer, /* rewriteAll= */ true)
         .thenCompose(
             files -> {
               checkState(

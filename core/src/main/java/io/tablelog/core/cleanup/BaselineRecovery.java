@@ -10,7 +10,6 @@ import io.tablelog.core.format.CheckpointManifest;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.PartReference;
 import io.tablelog.core.index.FileIndex;
-import io.tablelog.core.index.PartLayout;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogSearch;
@@ -87,9 +86,6 @@ record BaselineRecovery(CleanupContext context, TableState head) {
                                                             later.base(),
                                                             later.tail()),
                                                         later.getVersion() + entries.size(),
-                                                        entries.isEmpty()
-                                                            ? PartLayout.COLUMNS
-                                                            : PartLayout.ROWS,
                                                         parts,
                                                         leaseId)))));
   }

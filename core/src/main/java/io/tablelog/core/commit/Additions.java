@@ -115,14 +115,6 @@ final class Additions {
   }
 
   private void addFile(DataFile file, String path, @Nullable DataFile replaced) {
-    requireCondition(
-        change.getKind() != DataChange.Kind.RESTORE || !file.omitsStatistics(),
-        "%s cannot be restored, because its description omits statistics, as after the repair of a baseline. Overwrite the table with a query on that version instead",
-        file);
-    requireCondition(
-        !file.omitsStatistics(),
-        "%s cannot be added, because its description omits statistics",
-        file);
     // HistoryChecker compares a restore's files with those of the restored version.
     if (change.getKind() == DataChange.Kind.RESTORE) {
       replacedFileCount += replaced == null ? 0 : 1;
@@ -163,6 +155,10 @@ final class Additions {
   }
 
   private void addNewFile(DataFile file, String path) {
+    requireCondition(
+        !file.omitsStatistics(),
+        "%s cannot be added, because its description omits statistics",
+        file);
     requireCondition(
         !file.hasLineage() && file.getAttributes().partitionSpecId() == 0,
         "%s is a new file, so a deletion vector is the only attribute that it may have",

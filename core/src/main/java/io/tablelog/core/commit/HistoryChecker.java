@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
@@ -236,7 +237,31 @@ public final class HistoryChecker {
             refusal ->
                 refusal.isEmpty() && entry.getData().getKind() == DataChange.Kind.RESTORE
                     ? checkRestore(commit, state)
+                    : completedFuture(refusal))
+        .thenCompose(
+            refusal ->
+                refusal.isEmpty()
+                    ? checkAddedStatistics(commit, state).thenApply(unused -> refusal)
                     : completedFuture(refusal));
+  }
+
+  /** A restored or replacing file may omit statistics only if the index has lost them too. */
+  private static CompletableFuture<Void> checkAddedStatistics(
+      LoadedCommit commit, TableState state) {
+    List<DataFile> incompleteFiles =
+        ImmutableList.copyOf(
+            Iterables.filter(commit.getFiles().getAdded(), DataFile::omitsStatistics));
+    return state
+        .files()
+        .findAdditions(incompleteFiles, StatisticsSelection.ALL)
+        .thenAccept(
+            additions ->
+                additions.forEach(
+                    (file, addition) ->
+                        requireCondition(
+                            addition.omitsStatistics(),
+                            "%s cannot be added, because its description omits statistics that the table has",
+                            file)));
   }
 
   private CompletableFuture<Optional<Refusal>> findConflict(

@@ -132,7 +132,7 @@ record LoadedCommit(
         || change.getAdded().getDeletedRowCount() > 0
         || FileSets.isAmended(change.getAdded())
         || FileSets.isAmended(change.getRemoved())
-        || Iterables.any(files.getRemoved(), DataFile::omitsStatistics);
+        || Iterables.any(files.getAll(), DataFile::omitsStatistics);
   }
 
   private static @Nullable List<Integer> findPartitionFieldIds(ChangedFiles files) {

@@ -1,7 +1,5 @@
 package io.tablelog.core.index;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.tablelog.core.file.DataFile;
@@ -47,11 +45,16 @@ final class ColumnarPartCodec {
 
   private ColumnarPartCodec() {}
 
-  /** Stores {@code part}, whose added files have all their statistics, and caches its body. */
+  /**
+   * Returns whether the added files have all their statistics, as a reader of this layout assumes.
+   */
+  static boolean supportsPart(FilePart part) {
+    return !Iterables.any(Iterables.concat(part.added().getBlocks()), DataFile::omitsStatistics);
+  }
+
+  /** Stores {@code part}, for which {@link #supportsPart} holds, and caches its body. */
   static CompletableFuture<PartReference> writePart(FilePart part, int tier, PartWriter writer) {
     Iterable<DataFile> added = Iterables.concat(part.added().getBlocks());
-    added.forEach(
-        file -> checkState(!file.omitsStatistics(), "The index has lost statistics of %s", file));
     ByteArrayOutputStream object = new ByteArrayOutputStream(part.getEncodedByteCount());
     List<ColumnSection> columnSections = writeColumns(added, object);
     FilePart body =

@@ -234,15 +234,16 @@ public final class FileIndex {
    * Writes a checkpoint of this index. Every part that it writes is in the manifest.
    *
    * @param version the table version that this index represents
-   * @param layout that of all the parts; a change of layout implies {@code rewriteAll}
+   * @param layout that of the new parts; if no existing part has it, all are rewritten
    * @param rewriteAll whether to reuse no part, at a cost in proportion to the table
    */
   public CompletableFuture<FileIndexManifest> writeCheckpoint(
       long version, PartLayout layout, PartWriter writer, boolean rewriteAll) {
     checkArgument(version >= lastVersion, "version=%s is before version %s", version, lastVersion);
     IndexWriter indexWriter = new IndexWriter(sources, store, version, layout, writer);
+    List<StoredPart> parts = sources.checkpointParts().getParts();
     boolean changesLayout =
-        sources.checkpointParts().getParts().stream().anyMatch(part -> part.getLayout() != layout);
+        !parts.isEmpty() && parts.stream().noneMatch(part -> part.getLayout() == layout);
     return Work.runInBackground(
         store,
         () ->

@@ -64,20 +64,37 @@ final class PartCodec {
                     }));
   }
 
-  /** Encodes {@code parts} on the background executor, then stores and caches them. */
+  /**
+   * Encodes {@code parts} on the background executor, then stores and caches them. A part that
+   * cannot be columnar gets the row layout.
+   */
   static CompletableFuture<List<PartReference>> writeParts(
       List<FilePart> parts, int tier, PartLayout layout, PartWriter writer) {
-
     return Futures.mapConcurrently(
-        parts,
+        layout == PartLayout.COLUMNS ? splitRowParts(parts, writer.getStore()) : parts,
         WRITE_CONCURRENCY,
         part ->
             Work.runInBackground(
                 writer.getStore(),
                 () ->
-                    layout == PartLayout.COLUMNS
+                    layout == PartLayout.COLUMNS && ColumnarPartCodec.supportsPart(part)
                         ? ColumnarPartCodec.writePart(part, tier, writer)
                         : writePart(part, part.computeDigest(), tier, writer)));
+  }
+
+  /** Splits the parts that cannot be columnar, because the row layout has a lower size limit. */
+  private static List<FilePart> splitRowParts(List<FilePart> parts, PartStore store) {
+    List<FilePart> result = new ArrayList<>();
+    for (FilePart part : parts) {
+      if (ColumnarPartCodec.supportsPart(part)) {
+        result.add(part);
+      } else {
+        result.addAll(
+            PartBuilder.mergeInputs(
+                part.sliceRange(KeyRange.ALL), store.getCache().getPartByteCount()));
+      }
+    }
+    return result;
   }
 
   /** Describes a non-empty part, whose {@code digest} the caller has computed. */
