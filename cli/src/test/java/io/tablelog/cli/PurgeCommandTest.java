@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.Transaction;
 import io.tablelog.testing.KnownBugs;
 import io.tablelog.testing.ObjectText;
 import java.io.IOException;
@@ -83,6 +85,36 @@ class PurgeCommandTest {
         .hasSize(20)
         .containsOnly("kept");
     assertThat(runner.runJson(append).get("version").asLong()).isEqualTo(2);
+  }
+
+  @Test
+  void restoresAndChangesFilesWhoseStatisticsWereLostWithTheBaseline() throws IOException {
+    Path rows =
+        Files.writeString(
+            directory.resolve("east.csv"), "email,region\nTHIRD,east\nkept,east\nkept,east\n");
+    runner.runText("append", "t", rows.toString(), "--no-batch-id");
+    long version;
+    try (Catalog catalog = Catalog.openWarehouse(warehouse.toString());
+        Transaction transaction = catalog.loadTable("t").beginTransaction()) {
+      version = transaction.getSnapshot().getVersion();
+      runner.runText("delete", "t", "--where=region IS NOT NULL", "--no-batch-id");
+      runner.runFailure(1, "purge", "t", "--retention=0s");
+    }
+    MoreFiles.deleteRecursively(
+        warehouse.resolve("t/baseline"), RecursiveDeleteOption.ALLOW_INSECURE);
+    runner.runText("cleanup", "t");
+
+    runner.runText("restore", "t", "--version=" + version);
+    runner.runText("checkpoint", "t");
+    runner.runText("delete", "t", "--where=email = 'THIRD'", "--no-batch-id");
+    runner.runText("checkpoint", "t");
+
+    assertThat(runner.runJson("query", "FROM t WHERE email > 'A'").findValuesAsText("email"))
+        .hasSize(42)
+        .containsOnly("kept");
+    runner.runText("purge", "t", "--retention=0s");
+    assertThat(ObjectText.findFiles(warehouse, "THIRD")).isEmpty();
+    assertThat(runner.runText("verify", "t")).contains(" 0 problems");
   }
 
   @Test
