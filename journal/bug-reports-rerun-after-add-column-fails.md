@@ -1,6 +1,6 @@
 # The rerun of a committed statement failed after a schema change
 
-**Partly open** after `ADD JAR`, for the first statement of a session that uses the catalog.
+**Partly open** after `ADD JAR`, for the first statement of a session that uses the catalog, on Spark 4.1.
 
 - **Found by:** Model-made directed tests of `9b1592aa`.
 - **Symptom:** After `ADD COLUMN`, a committed `INSERT` or `MERGE` failed in Spark's analyzer instead of returning its version.

@@ -1,6 +1,6 @@
 # After `ADD JAR`, a row change refuses a reordered struct
 
-**Partly open** for the first statement of a session that uses the catalog.
+**Partly open** for the first statement of a session that uses the catalog, on Spark 4.1.
 
 - **Found by:** A model tester.
 - **Symptom:** `UPDATE` and `MERGE` fail without effect for a struct whose members are in another order, if they cannot be cast by position.

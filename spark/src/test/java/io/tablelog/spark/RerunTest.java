@@ -1,11 +1,9 @@
 package io.tablelog.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.OperationMismatchException;
-import io.tablelog.testing.KnownBugs;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -218,11 +216,9 @@ class RerunTest extends SparkFixture {
     spark = createSessionWithoutExtension();
     SparkSession.setActiveSession(spark);
     spark.conf().unset("spark.sql.defaultCatalog");
-    KnownBugs.expectFailure(
+    expectFailureOnSpark41(
         "reports-rerun-after-add-column-fails",
-        () ->
-            assertThatCode(() -> runBatch(1, "INSERT INTO lake.default.t SELECT 1"))
-                .doesNotThrowAnyException());
+        () -> runBatch(1, "INSERT INTO lake.default.t SELECT 1"));
     assertThat(queryRows("TABLE lake.default.t")).containsExactly("1,null");
   }
 

@@ -1,7 +1,6 @@
 package io.tablelog.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.CommitConflictException;
@@ -598,9 +597,7 @@ class RowChangeTest extends SparkFixture {
     assertThat(queryRows("SELECT s.id, s.tags[0] FROM u")).containsExactly("2,b");
     spark = createSessionWithoutExtension();
     SparkSession.setActiveSession(spark);
-    KnownBugs.expectFailure(
-        "spark-add-jar-refuses-reordered-struct",
-        () -> assertThatCode(() -> runSql(update)).doesNotThrowAnyException());
+    expectFailureOnSpark41("spark-add-jar-refuses-reordered-struct", () -> runSql(update));
     runSql("UPDATE u SET s = named_struct('tags', array('c'), 'id', 3)");
     assertThat(queryRows("SELECT s.id, s.tags[0] FROM u")).containsExactly("3,c");
     runSql(
