@@ -65,10 +65,7 @@ public final class Snapshot {
     return description.getIncarnation();
   }
 
-  /**
-   * Returns the oldest version that was retained when this snapshot was taken. If that version
-   * created the table together with its rows, only the next one is readable.
-   */
+  /** Returns the oldest version that was readable when this snapshot was taken. */
   public long getOldestRetainedVersion() {
     return Math.max(description.getOldestRetainedVersion(), getIncarnation());
   }

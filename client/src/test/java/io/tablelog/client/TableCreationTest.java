@@ -18,7 +18,6 @@ import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.storage.ObjectStore;
-import io.tablelog.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -310,12 +309,10 @@ class TableCreationTest extends DirectModeFixture {
   }
 
   @Test
-  void namesAReadableVersionAsTheOldest() throws Exception {
+  void namesAReadableVersionAsTheOldest() {
     long version = replaceTable(BATCH).version();
     long oldestVersion = catalog.loadTable("tags").getSnapshot().getOldestRetainedVersion();
 
-    KnownBugs.expectFailure(
-        "log-oldest-retained-version-unreadable",
-        () -> assertThat(oldestVersion).isEqualTo(version));
+    assertThat(oldestVersion).isEqualTo(version);
   }
 }

@@ -8,6 +8,7 @@ import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.KeepLease;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogSearch;
 import io.tablelog.core.message.CommitRequest;
@@ -51,27 +52,47 @@ public final class CompoundCommits {
   public static CompletableFuture<Void> requireComplete(
       TableHeader target, TableState head, LogReader log) {
     long version = target.getVersion();
-    if (version == 0 || version != target.getIncarnation() || version == head.getVersion()) {
+    if (version != target.getIncarnation()) {
       return completedFuture(null);
     }
-    return LogSearch.findVersion(log, head.getSequence(), version)
-        .thenCompose(log::readFile)
+    return isCreatedWithRows(version, head, log)
         .thenAccept(
-            file -> {
-              List<BatchKey> keys =
-                  file.getEntries().stream()
-                      .filter(
-                          entry ->
-                              entry.getVersion() == version || entry.getVersion() == version + 1)
-                      .map(entry -> entry.getBatch().toBuilder().clearIncarnation().build())
-                      .toList();
-              if (keys.size() == 2 && keys.get(0).equals(keys.get(1))) {
+            createdWithRows -> {
+              if (createdWithRows) {
                 throw new ServiceException(
                     ServiceException.Code.VERSION_UNAVAILABLE,
                     "version=%d is not available, because the table was created together with its rows; read version %d"
                         .formatted(version, version + 1));
               }
             });
+  }
+
+  /**
+   * Yields whether one request wrote the create entry of {@code incarnation} and the next entry.
+   */
+  public static CompletableFuture<Boolean> isCreatedWithRows(
+      long incarnation, TableState head, LogReader log) {
+    if (incarnation == 0 || incarnation == head.getVersion()) {
+      return completedFuture(false);
+    }
+    LogFile first = log.findCached(1);
+    CompletableFuture<LogFile> creation =
+        first != null && first.body().getVersion() >= incarnation
+            ? completedFuture(first)
+            : LogSearch.findVersion(log, head.getSequence(), incarnation)
+                .thenCompose(log::readFile);
+    return creation.thenApply(
+        file -> {
+          List<BatchKey> keys =
+              file.getEntries().stream()
+                  .filter(
+                      entry ->
+                          entry.getVersion() == incarnation
+                              || entry.getVersion() == incarnation + 1)
+                  .map(entry -> entry.getBatch().toBuilder().clearIncarnation().build())
+                  .toList();
+          return keys.size() == 2 && keys.get(0).equals(keys.get(1));
+        });
   }
 
   /** Returns the incarnation to which the read version of {@code request} belongs. */

@@ -12,6 +12,7 @@ import io.tablelog.core.head.HeadProbe;
 import io.tablelog.core.head.LogFollower;
 import io.tablelog.core.head.StatisticsResolver;
 import io.tablelog.core.head.VersionResolver;
+import io.tablelog.core.log.CorruptLogException;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.TableFormats;
@@ -19,6 +20,7 @@ import io.tablelog.core.log.TimeSearch;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.message.StatisticsLookup;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.TableState;
@@ -38,12 +40,15 @@ final class SnapshotReader {
   /** Evaluating a larger predicate is a long computation, even on the files of one partition. */
   private static final int MAX_SHORT_PREDICATE_BYTE_COUNT = 8 << 10;
 
+  private record CreationSearch(long incarnation, CompletableFuture<Boolean> hasRows) {}
+
   private final LogFollower follower;
   private final HeadProbe probe;
   private final VersionResolver versions;
   private final LogReader log;
 
   private volatile boolean hasPlanned;
+  private volatile CreationSearch creationSearch = new CreationSearch(0, completedFuture(false));
 
   SnapshotReader(LogFollower follower, HeadProbe probe, VersionResolver versions, LogReader log) {
     this.follower = follower;
@@ -218,7 +223,6 @@ final class SnapshotReader {
     FormatRules.checkRead(request, format);
     response
         .setFormat(format.toBuilder().setVersion(TableFormats.getVersion(format)))
-        .setOldestRetainedVersion(Math.max(1, state.getHeader().getRetention().getVersion()))
         .setEnforcesDefinitionVersion(true)
         .setLogSequence(state.getSequence())
         .setLogChecksum(state.position().checksum())
@@ -230,6 +234,36 @@ final class SnapshotReader {
               state.getLeases().values().stream().sorted(LeaseIds.OPENING_ORDER).toList());
     }
     return BatchReader.addBatchFields(request, state, log, response)
-        .thenApply(unused -> response.build());
+        .thenCombine(
+            findOldestVersion(state),
+            (unused, oldestVersion) -> response.setOldestRetainedVersion(oldestVersion).build());
+  }
+
+  /** Skips the version that {@link CompoundCommits#requireComplete} refuses. */
+  private CompletableFuture<Long> findOldestVersion(TableState state) {
+    long retainedVersion = Math.max(1, state.getHeader().getRetention().getVersion());
+    long incarnation = state.getHeader().getIncarnation();
+    return retainedVersion > incarnation
+        ? completedFuture(retainedVersion)
+        : searchCreation(state).thenApply(hasRows -> hasRows ? incarnation + 1 : retainedVersion);
+  }
+
+  /**
+   * Searches once for each incarnation. A damaged old log object must not fail reads of the head.
+   */
+  private CompletableFuture<Boolean> searchCreation(TableState state) {
+    long incarnation = state.getHeader().getIncarnation();
+    CreationSearch search = creationSearch;
+    if (search.incarnation() != incarnation || search.hasRows().isCompletedExceptionally()) {
+      search =
+          new CreationSearch(
+              incarnation,
+              Futures.recoverFailure(
+                  CompoundCommits.isCreatedWithRows(incarnation, state, log),
+                  CorruptLogException.class,
+                  damage -> completedFuture(false)));
+      creationSearch = search;
+    }
+    return search.hasRows();
   }
 }

@@ -159,7 +159,7 @@ public final class TableEngine implements TableBackend {
 
   private CompletableFuture<CommitResponse> decideCommit(
       CommitRequest request, RequestContext context) {
-    return serveRequest(() -> enqueueCommit(request, context))
+    return serveRequest(() -> enqueueCommit(request, context).thenCompose(this::confirmDuplicate))
         .thenApply(
             response ->
                 response.toBuilder()
@@ -395,6 +395,13 @@ public final class TableEngine implements TableBackend {
       scheduler.getBackgroundExecutor().execute(state.base().batches()::prefetchIndexes);
     }
     return response;
+  }
+
+  /** A duplicate needs neither a probe nor a write, either of which would check the stored head. */
+  private CompletableFuture<CommitResponse> confirmDuplicate(CommitResponse response) {
+    return response.getAccepted().getDuplicate()
+        ? follower.checkStoredHead().thenApply(unused -> response)
+        : CompletableFuture.completedFuture(response);
   }
 
   /** Saves a holder the round trips that would advance its read version. */

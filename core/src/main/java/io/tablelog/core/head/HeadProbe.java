@@ -177,7 +177,8 @@ public final class HeadProbe {
       windowSize = chooseWindowSize(startNanos);
     }
     Futures.observeOutcome(
-        Futures.callOperation(() -> sendProbe(windowSize)),
+        Futures.callOperation(() -> sendProbe(windowSize))
+            .thenCompose(unused -> follower.checkStoredHead()),
         unused -> finishProbe(probeNumber, startNanos, null),
         failure -> finishProbe(probeNumber, startNanos, failure));
   }

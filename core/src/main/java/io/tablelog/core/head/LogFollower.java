@@ -160,6 +160,12 @@ public final class LogFollower {
     return runWithRecovery(operation, 0);
   }
 
+  /** Fails if the state is that of a replaced directory; see {@link LogReader#checkUnchanged}. */
+  public CompletableFuture<Void> checkStoredHead() {
+    TableState current = getState();
+    return log.checkUnchanged(current.getSequence(), current.position().checksum());
+  }
+
   /** Advances to a state that was the head at some moment during this call. */
   CompletableFuture<Void> catchUp(int windowSize) {
     return LogSearch.findHead(log, getState().getSequence(), windowSize)
@@ -289,6 +295,8 @@ public final class LogFollower {
         hinted.thenCompose(
             file ->
                 file.isEmpty() ? completedFuture(Optional.empty()) : loadRecentState(file.get()));
+    // The first read looks for the table's create entry, which is usually in the first object.
+    var unused = log.findFile(1);
     // The search for the head overlaps the loading of the hinted state.
     CompletableFuture<Long> head =
         LogSearch.findHeadBeyondGaps(log, hintedSequence, INITIAL_WINDOW_SIZE)

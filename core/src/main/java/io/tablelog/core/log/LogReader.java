@@ -83,6 +83,28 @@ public final class LogReader {
                 stored.map(object -> addToCache(LogFile.decodeBytes(sequence, object.bytes()))));
   }
 
+  /**
+   * Fails if a local directory no longer has the object {@code sequence} with {@code checksum}. A
+   * directory can be replaced under a running process, even by one with the same inode number.
+   */
+  public CompletableFuture<Void> checkUnchanged(long sequence, long checksum) {
+    if (sequence == 0 || !store.getLocation("").startsWith("/")) {
+      return completedFuture(null);
+    }
+    return store
+        .getObject(LogFile.getKey(sequence))
+        .thenAccept(
+            stored -> {
+              if (stored.isEmpty()
+                  || LogFile.decodeBytes(sequence, stored.get().bytes()).checksum() != checksum) {
+                throw new CorruptLogException(
+                    sequence,
+                    "is missing or has changed in %s; if the directory was replaced, restart this process"
+                        .formatted(store.getLocation("")));
+              }
+            });
+  }
+
   /** Returns an object that is known to exist. Concurrent calls share one request. */
   public CompletableFuture<LogFile> readFile(long sequence) {
     return shareRead(sequence, completedFuture(null));

@@ -52,32 +52,9 @@ public final class LogWriter {
     return new Attempt(
         proposed,
         verifyStore()
-            .thenCompose(unused -> checkPredecessor(body))
+            .thenCompose(
+                unused -> log.checkUnchanged(body.getSequence() - 1, body.getPreviousChecksum()))
             .thenCompose(unused -> createOrReadBack(proposed, bytes)));
-  }
-
-  /**
-   * A directory can be replaced under a running process, even by one with the same inode number.
-   * Reading it is cheap, so no object is added to another log there.
-   */
-  private CompletableFuture<Void> checkPredecessor(LogObject body) {
-    long sequence = body.getSequence() - 1;
-    if (sequence == 0 || !store.getLocation("").startsWith("/")) {
-      return completedFuture(null);
-    }
-    return store
-        .getObject(LogFile.getKey(sequence))
-        .thenAccept(
-            stored -> {
-              if (stored.isEmpty()
-                  || LogFile.decodeBytes(sequence, stored.get().bytes()).checksum()
-                      != body.getPreviousChecksum()) {
-                throw new CorruptLogException(
-                    sequence,
-                    "is missing or has changed in %s; if the directory was replaced, restart this process"
-                        .formatted(store.getLocation("")));
-              }
-            });
   }
 
   /**

@@ -11,6 +11,7 @@ import io.tablelog.storage.LocalObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +42,23 @@ class ReplacedDirectoryTest {
           .hasRootCauseInstanceOf(CorruptLogException.class);
 
       assertThat(directory.resolve(LogFile.getKey(nextSequence))).doesNotExist();
+    }
+  }
+
+  @Test
+  void answersNothingFromTheOldLog(@TempDir Path root) throws IOException {
+    try (LocalObjectStore oldStore = new LocalObjectStore(root);
+        LocalObjectStore newStore = new LocalObjectStore(root)) {
+      TestTable oldTable = new TestTable(oldStore);
+      var append = oldTable.createAppend("loader", 1, oldTable.createFiles(1, 1));
+      assertThat(oldTable.commitRequest(append).hasAccepted()).isTrue();
+      assertThat(oldTable.commitRequest(append).getAccepted().getDuplicate()).isTrue();
+      Files.move(root.resolve(TestTable.NAME), root.resolve("old"));
+      assertThat(new TestTable(newStore).getVersion()).isEqualTo(1);
+
+      assertThatThrownBy(() -> oldTable.commitRequest(append))
+          .hasRootCauseInstanceOf(CorruptLogException.class);
+      assertThatThrownBy(oldTable::getVersion).hasRootCauseInstanceOf(CorruptLogException.class);
     }
   }
 }
