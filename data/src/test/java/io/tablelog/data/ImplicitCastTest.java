@@ -2,6 +2,7 @@ package io.tablelog.data;
 
 import static io.tablelog.data.engine.Sql.quoteText;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.Table;
 import java.io.IOException;
@@ -63,6 +64,8 @@ class ImplicitCastTest extends WarehouseTest {
         seen::DATE = '2024-01-01 12:00'
         seen_ntz = '2024-01-01 00:00:00 +0200'
         seen_ntz <= '2024-01-01 10:00:00 PM'
+        seen_ntz = '2024-01-01 00:00:00 0200'
+        seen_ntz::TIME < '10:00:00 PM'
         len(zips.list_filter(lambda z: z = 1234)) > 0
         ids.list_contains('1.5')
         n.nullif('1.4') IS NULL
@@ -119,9 +122,19 @@ class ImplicitCastTest extends WarehouseTest {
         SELECT k FROM (SELECT k, z, z AS z2 FROM $file) WHERE COLUMNS('z') = $value
         SELECT k FROM $file WHERE COLUMNS(lambda c: c = 'z') = $value
         SELECT k FROM (SELECT k, max(z) AS x FROM (SELECT *, 0 AS x FROM $file) GROUP BY k HAVING x = $value)
+        SELECT k FROM (SELECT k, max(z) AS x FROM (SELECT *, 0 AS x FROM $file) GROUP BY ALL HAVING x = $value)
+        SELECT k FROM (SELECT k, max(z) AS x FROM (SELECT *, 0 AS x, $value AS y FROM $file) GROUP BY k, y HAVING x = y)
+        SELECT k FROM (SELECT k, max(z) AS x FROM (SELECT *, $value AS x FROM $file) GROUP BY k HAVING X = min(x))
+        SELECT k FROM (SELECT k, count(*) AS z FROM $file GROUP BY k, z HAVING z = $value)
+        SELECT k FROM (SELECT k, count(*) AS z FROM $file GROUP BY ALL HAVING z = 1 AND max(z) = $value)
+        SELECT k FROM (SELECT k, count(*) AS z FROM $file GROUP BY k HAVING z = len(list_filter(list(z), lambda z: z = $value)))
         SELECT k FROM $file a WHERE len(list_filter([$value], lambda x: x = a.z)) > 0
         SELECT k FROM $file a WHERE len([x FOR x IN [a.z] IF x = $value]) > 0
         SELECT k FROM $file GROUP BY k HAVING len(list_filter(list(z), lambda x: x = $value)) > 0
+        SELECT k FROM (SELECT k, count(z) AS z FROM $file GROUP BY k HAVING bool_or(z = $value))
+        WITH c AS (FROM $file) SELECT k FROM (WITH c AS (SELECT k, z::INT AS z FROM c WHERE z = $value) FROM c)
+        WITH c AS (FROM $file), d AS (FROM c WHERE z = $value) SELECT k FROM d WHERE k > 0.5
+        SELECT k FROM $file PIVOT (count(*) FOR z IN ($value AS b) GROUP BY k) WHERE b > 0
         WITH RECURSIVE c AS (SELECT 0 AS k UNION SELECT a.k FROM c, $file a WHERE c.k = 0 AND z = $value) FROM c
         SELECT k FROM (SELECT k, z AS x FROM $file WHERE x = $value UNION SELECT 7, '' ORDER BY k = 1)
         SELECT k FROM $file PIVOT (bool_or(z = $value) FOR z[-1] IN ('4' AS b) GROUP BY k) WHERE b
@@ -145,6 +158,44 @@ class ImplicitCastTest extends WarehouseTest {
             softly
                 .assertThatCode(() -> assignValue("n", "if(zip = 1234, 0, n)", "true"))
                 .hasMessageContaining("is compared with"));
+  }
+
+  @Test
+  void refusesTimeLiteralWhoseSuffixWouldBeDropped() {
+    SoftAssertions softly = new SoftAssertions();
+    for (String condition :
+        List.of(
+            "seen < TIMESTAMP '2024-01-01 10:00:00 PM'",
+            "seen = TIMESTAMP '2024-01-01 00:00:00+02'",
+            "seen_ntz = '2024-01-01 00:00:00 0200'::datetime",
+            "seen_ntz < CAST('2024-01-01 10:00 pm' AS timestamp(3))",
+            "seen_ntz::TIME < TIME '10:00:00 PM'")) {
+      softly
+          .assertThatCode(() -> assignValue("n", "n", condition))
+          .as(condition)
+          .hasMessageContaining("suffix");
+    }
+    for (String suffix : List.of("", " ", ".000", "Z", " Z", "+00:00", " +0000", " 0000", " UTC")) {
+      assertSelectsFirstRow(softly, "seen = TIMESTAMP '2024-01-01 00:00:00" + suffix + "'");
+    }
+    assertSelectsFirstRow(softly, "seen = TIMESTAMPTZ '2024-01-01 02:00:00+02'");
+    assertSelectsFirstRow(softly, "seen = TIMESTAMP WITH TIME ZONE '2024-01-01 01:00:00 CET'");
+    assertSelectsFirstRow(softly, "n = 1 AND seen_ntz::TIME < TIME '10:00:00'");
+    softly.assertAll();
+  }
+
+  @Test
+  void refusesAssignedTextWhoseSuffixWouldBeDropped() {
+    assignValue("seen_text", "'2024-01-03 10:00:00 PM'", "n = 1");
+
+    for (String value : List.of("seen_text", "'2024-01-03 10:00:00+02'")) {
+      assertThatThrownBy(() -> assignValue("seen_ntz", value, "n = 1"))
+          .hasMessageContaining("suffix");
+    }
+    assignValue("seen_ntz", "seen_text", "n + 0 = 2");
+
+    assertThat(queryRows("SELECT seen_ntz::VARCHAR FROM t ORDER BY n"))
+        .containsExactly(List.of("2024-01-01 00:00:00"), List.of("2024-01-01 10:00:00"));
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.ListType;
 import io.tablelog.core.schema.MapType;
+import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.StructType;
 import io.tablelog.core.schema.Type;
 import io.tablelog.data.engine.Sql;
@@ -40,6 +41,13 @@ final class AssignmentCasts {
       // The second argument is evaluated only to raise the error for a value out of range.
       return "coalesce(%s, %s)"
           .formatted(Sql.formatWidestDecimal(value, decimal.scale()), Sql.formatCast(value, type));
+    }
+    if (type == PrimitiveType.TIMESTAMP_NTZ && source.name().equals("VARCHAR")) {
+      return "CASE WHEN %s THEN error(%s || %3$s) ELSE %3$s END"
+          .formatted(
+              TimeSuffixes.formatCondition(value, "TIMESTAMP"),
+              Sql.quoteText("Column '" + path + "' cannot store the offset or suffix of "),
+              value);
     }
     if (type instanceof ListType list && source.name().equals(ValueType.LIST)) {
       return "list_transform(%s, lambda %s: %s)"

@@ -1,6 +1,7 @@
 package io.tablelog.data.sql;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
@@ -100,7 +101,9 @@ record ComparisonRules(Session session, NameScope scope, List<Field> columns) {
       return;
     }
     if (node.path("type").asText().equals("PIVOT")) {
-      checkChildren(node, Set.of("source"), scope, scope.enterTable(node.path("source")));
+      NameScope source = scope.enterTable(node.path("source"));
+      checkChildren(node, Set.of("source"), scope, source);
+      node.path("pivots").forEach(enterScope(source)::checkPivotValues);
       return;
     }
     if (node.path("class").asText().equals("STAR")) {
@@ -108,6 +111,7 @@ record ComparisonRules(Session session, NameScope scope, List<Field> columns) {
       checkTree(node.path("replace_list"));
       return;
     }
+    TimeSuffixes.checkLiteral(session, node);
     String function = Ascii.toLowerCase(node.path("function_name").asText());
     List<JsonNode> arguments = listArguments(node);
     if (arguments.size() > 1
@@ -135,10 +139,20 @@ record ComparisonRules(Session session, NameScope scope, List<Field> columns) {
   }
 
   private void checkQuery(JsonNode query) {
-    NameScope ctes = scope.enterCtes(query);
+    // The body of a CTE sees the earlier CTEs, and itself only if it is recursive.
+    ObjectNode partialQuery = JsonNodeFactory.instance.objectNode();
+    ArrayNode visibleCtes = partialQuery.putObject("cte_map").putArray("map");
+    NameScope ctes = scope.enterCtes(partialQuery);
+    for (JsonNode cte : query.at("/cte_map/map")) {
+      NameScope earlierCtes = ctes;
+      visibleCtes.add(cte);
+      ctes = scope.enterCtes(partialQuery);
+      boolean isRecursive = cte.at("/value/query_node/type").asText().equals("RECURSIVE_CTE_NODE");
+      enterScope(isRecursive ? ctes : earlierCtes).checkTree(cte);
+    }
     checkChildren(
-        query,
-        Set.of("cte_map", "from_table", "left", "right", "children"),
+        query.<ObjectNode>deepCopy().without("cte_map"),
+        Set.of("from_table", "left", "right", "children"),
         ctes,
         ctes.enterClauses(query));
   }
@@ -149,9 +163,25 @@ record ComparisonRules(Session session, NameScope scope, List<Field> columns) {
     node.forEachEntry(
         (name, child) -> {
           NameScope childScope = inputNames.contains(name) ? inputScope : clauseScope;
-          enterScope(name.equals("having") ? childScope.enterHaving() : childScope)
-              .checkTree(child);
+          enterScope(childScope)
+              .checkTree(name.equals("having") ? childScope.qualifyAliases(node) : child);
         });
+  }
+
+  private void checkPivotValues(JsonNode pivot) {
+    for (JsonNode entry : pivot.path("entries")) {
+      if (entry.path("star_expr") instanceof ObjectNode aliased) {
+        JsonNode value = aliased.deepCopy().put("alias", "");
+        Streams.forEachPair(
+            pivot.path("pivot_expressions").valueStream(),
+            (isRow(value) ? listArguments(value) : List.of(value)).stream(),
+            (key, item) ->
+                checkExpressions(
+                    wrapNodes(List.of(key, item)),
+                    /* isOrdering= */ false,
+                    /* areElements= */ false));
+      }
+    }
   }
 
   private void checkJoin(JsonNode join) {

@@ -1,6 +1,7 @@
 package io.tablelog.data.sql;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import io.tablelog.data.engine.Session;
@@ -16,24 +17,23 @@ import org.jspecify.annotations.Nullable;
  * @param addCtes puts a query into the scope of the enclosing WITH clauses
  * @param addOuterNames also makes the names of all enclosing scopes visible to the query
  * @param selectNode the innermost SELECT, which provides the grouping
- * @param isHaving whether aliases shadow the input columns that are not grouped
  */
 record NameScope(
     Session session,
     String fromClause,
     UnaryOperator<String> addCtes,
     UnaryOperator<String> addOuterNames,
-    @Nullable JsonNode selectNode,
-    boolean isHaving) {
+    @Nullable JsonNode selectNode) {
   private static final String SELECT_ONE = "SELECT 1";
+  private static final String SELECT_LIST = "__select";
 
   static NameScope createRoot(Session session, String fromClause) {
-    return new NameScope(session, fromClause, query -> query, query -> query, null, false);
+    return new NameScope(session, fromClause, query -> query, query -> query, null);
   }
 
   /** Returns a nested scope, in which the names of {@code innerFromClause} shadow these. */
   NameScope enterFromClause(String innerFromClause) {
-    return new NameScope(session, innerFromClause, addCtes, this::correlateQuery, null, false);
+    return new NameScope(session, innerFromClause, addCtes, this::correlateQuery, null);
   }
 
   NameScope enterTable(JsonNode table) {
@@ -51,26 +51,62 @@ record NameScope(
         "",
         inner -> addCtes.apply(addWithClause.apply(inner)),
         inner -> correlateQuery(addWithClause.apply(inner)),
-        null,
-        false);
+        null);
   }
 
   /** Returns the scope of the other clauses, in which input columns shadow select-list aliases. */
   NameScope enterClauses(JsonNode query) {
-    NameScope aliases = enterFromClause("FROM (" + SqlParser.formatQuery(session, query) + ")");
+    NameScope aliases =
+        enterFromClause("FROM (" + SqlParser.formatQuery(session, query) + ") AS " + SELECT_LIST);
     return query.has("from_table")
         ? new NameScope(
             session,
             formatFromClause(query.path("from_table")),
             addCtes,
             aliases::correlateQuery,
-            query,
-            false)
+            query)
         : aliases;
   }
 
-  NameScope enterHaving() {
-    return new NameScope(session, fromClause, addCtes, addOuterNames, selectNode, true);
+  /**
+   * Returns the HAVING clause of {@code query} with each alias qualified that shadows an input
+   * column. An alias does so outside of aggregates, unless GROUP BY names the column.
+   */
+  JsonNode qualifyAliases(JsonNode query) {
+    JsonNode having = query.path("having").deepCopy();
+    for (JsonNode item : query.path("select_list")) {
+      qualifyAlias(query, having, item.path("alias").asText());
+    }
+    return having;
+  }
+
+  private void qualifyAlias(JsonNode query, JsonNode node, String alias) {
+    if (!usesName(node, alias)
+        || node.has("cte_map")
+        || (node.path("syntax_type").asText().equals("LAMBDA_KEYWORD")
+            && usesName(node.path("lhs"), alias))
+        || (node.has("class") && bindsToGroups(query, node))) {
+      return;
+    }
+    if (node.path("column_names") instanceof ArrayNode names) {
+      names.insert(0, SELECT_LIST);
+    } else {
+      node.forEach(child -> qualifyAlias(query, child, alias));
+    }
+  }
+
+  private static boolean usesName(JsonNode node, String name) {
+    return node.findValues("column_names").stream()
+        .anyMatch(names -> Ascii.equalsIgnoreCase(names.path(0).asText(), name));
+  }
+
+  /** GROUP BY ALL would add any column to the groups, so only aggregates count there. */
+  private boolean bindsToGroups(JsonNode query, JsonNode expression) {
+    if (!query.path("aggregate_handling").asText().equals("FORCE_AGGREGATES")) {
+      return !listGroupedTypes(List.of(expression)).isEmpty();
+    }
+    String sql = SqlParser.formatExpressions(session, List.of(expression));
+    return !listTypes(addOuterNames.apply("SELECT count(*), " + sql + " " + fromClause)).isEmpty();
   }
 
   String formatFromClause(JsonNode table) {
@@ -102,9 +138,7 @@ record NameScope(
     Supplier<List<String>> local = () -> listTypes(addCtes.apply(query));
     Supplier<List<String>> correlated = () -> listTypes(addOuterNames.apply(query));
     Supplier<List<String>> grouped = () -> listGroupedTypes(expressions);
-    Supplier<List<String>> aliased = () -> listTypes(addOuterNames.apply("SELECT " + sql));
-    for (Supplier<List<String>> binding :
-        isHaving ? List.of(grouped, aliased, correlated) : List.of(local, correlated, grouped)) {
+    for (Supplier<List<String>> binding : List.of(local, correlated, grouped)) {
       List<String> types = binding.get();
       if (!types.isEmpty()) {
         return types;

@@ -32,10 +32,6 @@ record OperandCasts(Session session, boolean isOrdering, boolean unifiesTypes) {
       Map.of("INTEGER", 0x1p31, "BIGINT", 0x1p63, "HUGEINT", 0x1p127);
   private static final String HAS_NANOSECONDS = "regexp_matches(v, ':\\d+\\.\\d{6}0*[1-9]')";
 
-  /** The cast to TIMESTAMP ignores any word after the time, and TIMESTAMPTZ accepts only zones. */
-  private static final String HAS_IGNORED_SUFFIX =
-      "regexp_matches(v, ':.*[-+A-Za-z]') AND NOT regexp_matches(v, '\\d [-+]00(:?00)?$') AND coalesce(TRY_CAST(v AS TIMESTAMP) <> TRY_CAST(v AS TIMESTAMPTZ), TRY_CAST(v AS TIMESTAMP) IS NOT NULL)";
-
   void checkOperands(List<Operand> allOperands) {
     List<Operand> operands =
         allOperands.stream().filter(operand -> !operand.getTypeName().equals(NULL_TYPE)).toList();
@@ -202,11 +198,11 @@ record OperandCasts(Session session, boolean isOrdering, boolean unifiesTypes) {
   }
 
   private void checkTimeTexts(Operand subject, Operand other, String commonType) {
-    if (commonType.equals("TIMESTAMP")) {
+    if (TimeSuffixes.ignoresSuffix(commonType)) {
       refuseValues(
           subject,
           other,
-          HAS_IGNORED_SUFFIX,
+          TimeSuffixes.formatCondition("v", commonType),
           "whose offset or suffix would be dropped; remove it, or cast the string to TIMESTAMPTZ");
     }
     if (other.isInclusiveUpperBound() || commonType.endsWith("_NS")) {
