@@ -9,7 +9,11 @@ import com.google.common.base.Throwables;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.tablelog.client.Table;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.data.input.RowSource;
+import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.parquet.format.ParquetFooter;
+import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -74,7 +78,8 @@ class ForeignFilesTest {
     return new ForeignFile(
             """
             optional group v (MAP) { repeated group key_value {
-              required group key { required int32 a; required group b (LIST) { repeated int32 array; } }
+              required group key { required int32 a;
+                required group b (LIST) { repeated group list { required int32 element; } } }
               required int32 value; } }
             """)
         .addRow(
@@ -83,7 +88,7 @@ class ForeignFilesTest {
               for (int length : lengths) {
                 Group list =
                     map.addGroup(0).append("value", 0).addGroup("key").append("a", 7).addGroup("b");
-                Collections.nCopies(length, 7).forEach(element -> list.add(0, element));
+                Collections.nCopies(length, 7).forEach(element -> list.addGroup(0).add(0, element));
               }
             });
   }
@@ -128,23 +133,6 @@ class ForeignFilesTest {
             "list<int>",
             List.of(7)),
         arguments(
-            new ForeignFile("optional group v (LIST) { repeated int32 array; }")
-                .addRow(row -> row.addGroup(0).append("array", 7).append("array", 8)),
-            "list<int>",
-            List.of(7, 8)),
-        arguments(
-            new ForeignFile(
-                    "optional group v (LIST) { repeated group array { required int32 a; required int32 b; } }")
-                .addRow(row -> row.addGroup(0).addGroup(0).append("a", 7).append("b", 8)),
-            "list<struct<a int, b int>>",
-            List.of(Map.of("a", 7, "b", 8))),
-        arguments(
-            new ForeignFile(
-                    "optional group v (LIST) { repeated group array (LIST) { repeated int32 array; } }")
-                .addRow(row -> row.addGroup(0).addGroup(0).add(0, 7)),
-            "list<list<int>>",
-            List.of(List.of(7))),
-        arguments(
             new ForeignFile(
                     "optional group v (LIST) { repeated group bag { optional group array_element { optional int32 a; } } }")
                 .addRow(row -> row.addGroup(0).addGroup(0).addGroup(0).add(0, 7)),
@@ -171,6 +159,75 @@ class ForeignFilesTest {
     Table table = engines.createTable("v " + type);
     engines.dataEngine.importFiles(table, directory.toString()).commitWithoutBatchId();
     engines.assertRows(table, List.of(Rows.createRow(expected)));
+  }
+
+  static Stream<Arguments> listTwoLevelFiles() {
+    return Stream.of(
+        arguments(
+            new ForeignFile("optional group v (LIST) { repeated int32 array; }")
+                .addRow(row -> row.addGroup(0).append("array", 7).append("array", 8)),
+            "list<int>",
+            List.of(7, 8)),
+        arguments(
+            new ForeignFile(
+                    "optional group v (LIST) { repeated group array { required int32 a; required int32 b; } }")
+                .addRow(row -> row.addGroup(0).addGroup(0).append("a", 7).append("b", 8)),
+            "list<struct<a int, b int>>",
+            List.of(Map.of("a", 7, "b", 8))),
+        arguments(
+            new ForeignFile(
+                    "optional group v (LIST) { repeated group array (LIST) { repeated int32 array; } }")
+                .addRow(row -> row.addGroup(0).addGroup(0).add(0, 7)),
+            "list<list<int>>",
+            List.of(List.of(7))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTwoLevelFiles")
+  void refusesTwoLevelListButReadsEarlierImport(ForeignFile file, String type, Object expected)
+      throws IOException {
+    Path path = file.writeFile(directory);
+    Table table = engines.createTable("v " + type);
+    assertThatThrownBy(
+            engines.dataEngine.importFiles(table, directory.toString())::commitWithoutBatchId)
+        .hasMessageContaining("legacy layout");
+
+    commitUnchecked(table, path);
+
+    engines.assertRowsSurviveCompaction(table, List.of(Rows.createRow(expected)));
+  }
+
+  @Test
+  void separatesTwoLevelListsOfAdjacentRowsInIceberg() throws Exception {
+    Table table = engines.createTable("v list<int>");
+    commitUnchecked(
+        table,
+        new ForeignFile("optional group v (LIST) { repeated int32 array; }")
+            .addRow(row -> row.addGroup(0).add(0, 7))
+            .addRow(row -> row.addGroup(0).add(0, 8))
+            .writeFile(directory));
+    List<List<Object>> expectedRows =
+        List.of(Rows.createRow(List.of(7)), Rows.createRow(List.of(8)));
+
+    KnownBugs.expectFailure(
+        "iceberg-spark-joins-imported-two-level-lists",
+        () -> engines.assertRows(table, expectedRows));
+
+    engines
+        .dataEngine
+        .createCompactor(table, CompactionOptions.DEFAULT.withRewriteAll(true))
+        .runPass();
+    engines.assertRows(table, expectedRows);
+  }
+
+  /** Commits a file that an earlier release accepted, without the checks of an import job. */
+  private void commitUnchecked(Table table, Path path) {
+    DataFile imported =
+        ParquetFooter.readFile(path)
+            .describeFile(table.getDefinition(), false)
+            .setPath(path.toString())
+            .build();
+    table.importFiles(directory.toString(), List.of(imported));
   }
 
   static Stream<Arguments> listEncodings() {

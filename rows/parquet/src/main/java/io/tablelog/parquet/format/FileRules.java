@@ -30,7 +30,7 @@ import org.apache.parquet.format.SchemaElement;
  */
 public final class FileRules {
   /** Grows when a rule is added, which invalidates the saved results of unfinished imports. */
-  public static final int REVISION = 3;
+  public static final int REVISION = 4;
 
   private static final Set<CompressionCodec> CODECS =
       EnumSet.of(
@@ -161,10 +161,9 @@ public final class FileRules {
         columnName);
     boolean portable =
         switch (field.shape()) {
-          case SCALAR -> true;
-          // DuckDB takes the only member of a two-level list's struct for the element.
-          case STRUCT -> !field.isRepeated() || field.children().size() > 1;
-          case LIST -> field.hasListAnnotation();
+          case SCALAR, STRUCT -> true;
+          // Iceberg's readers join the two-level lists of adjacent rows.
+          case LIST -> !field.children().get(0).isRepeated();
           case MAP -> field.element().getConverted_type() != ConvertedType.MAP_KEY_VALUE;
         };
     checkArgument(
