@@ -3,6 +3,7 @@
 import polars
 import pyarrow
 import pytest
+from pyiceberg.io.pyarrow import UnsupportedPyArrowTypeException
 
 from readers import open_catalog
 from tables import alter_table, create_table, import_files
@@ -47,6 +48,30 @@ def test_imported_partitions_of_zero_and_null(warehouse):
 def test_negative_zero_equals_zero(warehouse, spark):
     create_table(warehouse, "zeros", "x double", None, {"x": [-0.0, -1.0] * 500})
     assert len(spark.run_sql("SELECT x FROM manifests.default.zeros WHERE x = 0")) == 500
+
+
+@mark_known_bug("iceberg-pyiceberg-in-misses-negative-zero")
+def test_negative_zero_is_in_a_list_with_zero(warehouse):
+    create_table(warehouse, "listed_zeros", "id bigint, x double", None, {"id": [1], "x": [-0.0]})
+    assert scan_ids(warehouse, "listed_zeros", "x in (0, 7)") == [1]
+
+
+@mark_known_bug("iceberg-spark-counts-distinct-constant")
+def test_distinct_count_of_a_constant(warehouse, spark):
+    sql = "SELECT count(DISTINCT 1) FROM manifests.default.widened_visits"
+    assert spark.run_sql(sql) == spark.run_sql("SELECT count(DISTINCT 1)")
+
+
+@pytest.mark.xfail(
+    reason="iceberg-pyiceberg-fails-on-imported-arrow-types",
+    raises=UnsupportedPyArrowTypeException,
+    strict=True,
+)
+def test_imported_timestamp_with_a_time_zone(warehouse):
+    rows = {"seen": pyarrow.array([5], pyarrow.timestamp("us", "Europe/Oslo"))}
+    create_table(warehouse, "imported_zones", "seen timestamp", None)
+    import_files(warehouse, "imported_zones", {"0.parquet": rows})
+    assert len(warehouse.load_table("imported_zones").scan().to_arrow()) == 1
 
 
 def test_inequality_in_a_disjunction_matches_no_null_partition(warehouse, spark):

@@ -12,16 +12,26 @@ import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.TableScan;
 import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.iceberg.data.InternalRecordWrapper;
 import org.apache.iceberg.data.Record;
+import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.ExpressionUtil;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,8 +92,10 @@ class IcebergReaderTest {
     Table table = engines.createTable(ZERO_COLUMNS);
     engines.importRows(table, ZEROS);
 
-    List<Record> records = readRowGroups(table, Expressions.equal("x", 0.0));
+    Expression filter = Expressions.equal("x", 0.0);
+    List<Record> records = readRowGroups(table, filter);
 
+    assertThat(readWithServerPlan(table, filter)).hasSameSizeAs(ZEROS);
     KnownBugs.expectFailure(
         "iceberg-spark-misses-negative-zero", () -> assertThat(records).hasSameSizeAs(ZEROS));
   }
@@ -99,6 +111,7 @@ class IcebergReaderTest {
 
     assertThat(engines.iceberg.loadTable(table).newScan().filter(filter).planFiles()).hasSize(1);
     List<Record> records = readRowGroups(table, filter);
+    assertThat(readWithServerPlan(table, filter)).hasSize(1);
     KnownBugs.expectFailure(
         "iceberg-spark-misses-imported-millisecond-timestamps",
         () -> assertThat(records).hasSize(1));
@@ -122,8 +135,46 @@ class IcebergReaderTest {
 
     assertThat(engines.iceberg.loadTable(table).newScan().filter(filter).planFiles()).hasSize(1);
     List<Record> records = readRowGroups(table, filter);
+    assertThat(readWithServerPlan(table, filter)).hasSize(3);
     KnownBugs.expectFailure(
         "iceberg-spark-misses-imported-nan", () -> assertThat(records).hasSize(3));
+  }
+
+  @Test
+  void plansEquivalentResidualForImportedFile() throws Exception {
+    Table table = engines.createTable("part timestamp_ntz, x double, seen timestamp_ntz", "part");
+    LocalDateTime time = LocalDateTime.parse("1970-01-01T00:00:01");
+    engines.importRows(
+        table,
+        List.of(
+            createRow(time, 1.0, time),
+            createRow(time, Double.NaN, time.minusSeconds(1)),
+            createRow(time, null, null)));
+    List<Record> records = readRowGroups(table, Expressions.alwaysTrue());
+    Types.StructType rowType = engines.iceberg.loadTable(table).schema().asStruct();
+    assertThat(records).hasSize(3);
+
+    try (RESTCatalog catalog = openPlanningCatalog()) {
+      for (Expression term :
+          List.of(
+              Expressions.greaterThan("x", 1.0),
+              Expressions.in("x", 1.0, 2.0),
+              Expressions.equal("seen", 1_000_000L),
+              Expressions.and(
+                  Expressions.equal("part", 1_000_000L), Expressions.lessThan("seen", 1L)))) {
+        for (Expression filter : List.of(term, term.negate())) {
+          TableScan scan = createScan(new IcebergReader(catalog), table, filter);
+          Evaluator residual =
+              new Evaluator(rowType, readRecords(scan.planFiles()).get(0).residual());
+          for (Record record : records) {
+            StructLike row = new InternalRecordWrapper(rowType).wrap(record);
+            assertThat(residual.eval(row))
+                .as("filter=%s record=%s", filter, record)
+                .isEqualTo(new Evaluator(rowType, filter).eval(row));
+          }
+        }
+      }
+    }
   }
 
   @Test
@@ -141,10 +192,33 @@ class IcebergReaderTest {
 
   /** Returns the rows on which an engine evaluates {@code filter}. */
   private List<Record> readRowGroups(Table table, Expression filter) throws IOException {
-    org.apache.iceberg.Table loaded = engines.iceberg.loadTable(table);
+    return readScan(createScan(engines.iceberg, table, filter));
+  }
+
+  private List<Record> readWithServerPlan(Table table, Expression filter) throws IOException {
+    try (RESTCatalog catalog = openPlanningCatalog()) {
+      return readScan(createScan(new IcebergReader(catalog), table, filter));
+    }
+  }
+
+  private RESTCatalog openPlanningCatalog() {
+    Map<String, String> properties = new HashMap<>(engines.iceberg.catalog().properties());
+    properties.put("scan-planning-mode", "server");
+    RESTCatalog catalog = new RESTCatalog();
+    catalog.setConf(new Configuration());
+    catalog.initialize("planning", properties);
+    return catalog;
+  }
+
+  private static TableScan createScan(IcebergReader reader, Table table, Expression filter) {
+    org.apache.iceberg.Table loaded = reader.loadTable(table);
+    return loaded.newScan().useSnapshot(loaded.currentSnapshot().snapshotId()).filter(filter);
+  }
+
+  private static List<Record> readScan(TableScan scan) throws IOException {
     List<Record> records = new ArrayList<>();
-    for (FileScanTask task : readRecords(loaded.newScan().filter(filter).planFiles())) {
-      records.addAll(readRecords(IcebergReader.openFile(loaded, task)));
+    for (FileScanTask task : readRecords(scan.planFiles())) {
+      records.addAll(readRecords(IcebergReader.openFile(scan.table(), task)));
     }
     return records;
   }

@@ -18,7 +18,7 @@ import org.apache.iceberg.util.JsonUtil;
 /** Encodes a page of the file index as the response to {@code scan}. */
 record PlanEncoder(
     ScanRequest scan,
-    String residual,
+    ResidualFilters residuals,
     IcebergLayout layout,
     Function<io.tablelog.core.file.DataFile, DataFile> converter,
     boolean isFirstPage) {
@@ -32,7 +32,7 @@ record PlanEncoder(
   private static final int JSON_EXPANSION = 4;
 
   long estimateByteCount(ReadResponse page) {
-    long taskByteCount = (long) TYPICAL_TASK_BYTE_COUNT + residual.length();
+    long taskByteCount = (long) TYPICAL_TASK_BYTE_COUNT + residuals.importedFilter().length();
     return taskByteCount * FileList.fromBytes(page.getFiles()).size()
         + (long) JSON_EXPANSION * page.getFiles().size();
   }
@@ -53,7 +53,7 @@ record PlanEncoder(
       while (index < files.size() && output.size() < RESPONSE_BYTE_COUNT) {
         io.tablelog.core.file.DataFile file = files.get(index++);
         int deleteIndex = file.findDeletionVector().isPresent() ? deleteCount++ : -1;
-        writeTask(json, converter.apply(file), deleteIndex, layout, residual);
+        writeTask(json, converter.apply(file), deleteIndex, layout, residuals.getFilter(file));
       }
       json.writeEndArray();
       json.writeArrayFieldStart("delete-files");

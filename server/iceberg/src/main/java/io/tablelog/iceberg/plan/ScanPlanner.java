@@ -153,7 +153,8 @@ public final class ScanPlanner {
         request.build(),
         new PlanEncoder(
             scan,
-            ExpressionParser.toJson(filter),
+            ResidualFilters.createFilters(
+                filter, columns, layout.getDefinition().getPartitionFieldIds()),
             layout,
             converter.andThen(
                 file -> statisticsIds.map(ids -> retainStatistics(file, ids)).orElse(file)),
