@@ -20,7 +20,7 @@ f5e01b83 or a slightly later commit, on five cores of an overloaded machine. Non
 | `hold-in-memory-ignored` | The scenario is strict, but the random check was ineffective: the job's next advance absorbed the append that had broken the hold. That append checks its own commit time. The build keeps the scenario, which is faster. | Before, no eligible seed below 20,000 detected it; after, 6 below 6,000 do. Without the bug, all 4,082 eligible seeds below 100,000 pass. |
 | Two seeded bugs adapted in 833c25ac | As strict: the same faults, on the changed lines. | Both are detected. `delete-before-decision` fails 25 of 30 seeds, many by P5. |
 | `ErasureModel` after a lost baseline | As strict for random seeds, which never enable the exemption. In two scripted tests, only a file that a later version removed or amended may lack statistics. | Read only. |
-| The long merge's timing (85cf9be1) | The faults and checks are the same, and the pause is 41% of the run instead of 40%. The time to finish grew from 20% to 30%, so that limit was looser. The old timing has since been restored, but not run at the full size. | With the old timing, 200 files and 300 s: exact rows and one commit, but the run **failed**, because the merge ended after the appends. The full size was not run. |
+| The long merge's timing (85cf9be1) | The faults and checks are the same, and the pause is 41% of the run instead of 40%. The time to finish grew from 20% to 30%, so that limit was looser. The old timing has since been restored. | With the old timing, 200 files and 300 s: exact rows and one commit, but the run **failed**, because the merge ended after the appends. At the full size and 94b8e3a6, one run with the old timing was valid. |
 | Paged plans (e96051fd) | No fault found. Each path checks the handle's version after its last page, and a repetition passes the gate that prevents starvation. | Read only. |
 | The checkpoint's commit check (b56ea6a8) | No fault found. Only the offset log, which the fence protects, skips the request. | Read only. |
 | The baseline from cached objects (3f13b845) | No fault found. The known baseline only advances, and is recorded before the object is tested against it. | Read only. |

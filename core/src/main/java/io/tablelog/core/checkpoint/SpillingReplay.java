@@ -125,7 +125,8 @@ final class SpillingReplay {
     BatchRuns batches = BatchRuns.openRuns(parts, manifest.getBatches());
     state =
         state.rebaseOnCheckpoint(
-            new Checkpoint(state.base().reference(), manifest, batches, parts));
+            new Checkpoint(
+                state.base().reference(), state.base().baseline(), manifest, batches, parts));
     parts.deleteSpilledParts(manifest.getObsoleteKeysList());
     tailRecordCount = 0;
     return true;

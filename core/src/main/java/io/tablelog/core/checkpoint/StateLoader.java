@@ -127,6 +127,7 @@ public final class StateLoader {
               Checkpoint base =
                   new Checkpoint(
                       CheckpointReference.getDefaultInstance(),
+                      baseline,
                       manifest,
                       BatchRuns.createEmpty(parts),
                       parts);
@@ -155,7 +156,11 @@ public final class StateLoader {
               return manifest.map(
                   valid ->
                       new Checkpoint(
-                          reference, valid, BatchRuns.openRuns(parts, valid.getBatches()), parts));
+                          reference,
+                          Baseline.getDefaultInstance(),
+                          valid,
+                          BatchRuns.openRuns(parts, valid.getBatches()),
+                          parts));
             });
   }
 

@@ -39,13 +39,18 @@ final class BaselineRetry {
                   cause instanceof RedactedLogException redacted
                       ? redacted.getSequence()
                       : initialSequence + 1;
-              return LogSearch.findHead(
-                      log, Math.max(knownSequence, log.getBaseline().getSequence()), 1)
+              return readHead(log, Math.max(knownSequence, log.getBaseline().getSequence()))
                   .thenCompose(
                       head ->
                           log.getBaseline().getSequence() >= minSequence
                               ? retry.apply(head)
                               : failedFuture(cause));
             });
+  }
+
+  /** A search does not read {@code knownSequence}, which may be the head and name the baseline. */
+  private static CompletableFuture<Long> readHead(LogReader log, long knownSequence) {
+    return LogSearch.findHead(log, knownSequence, 1)
+        .thenCompose(head -> log.findFile(head).thenApply(unused -> head));
   }
 }

@@ -427,7 +427,7 @@ public final class LogFollower {
     return LogSearch.findHead(log, getState().getSequence(), 1)
         .thenCompose(
             sequence ->
-                log.getBaseline().getSequence() > damaged.base().getSequence()
+                LogReader.BASELINE_ORDER.compare(log.getBaseline(), damaged.base().baseline()) > 0
                     ? rebuildState(sequence, /* replaysLog= */ false)
                     : CompletableFuture.failedFuture(damage));
   }

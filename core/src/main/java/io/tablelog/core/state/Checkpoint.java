@@ -1,6 +1,7 @@
 package io.tablelog.core.state;
 
 import io.tablelog.core.batch.BatchRuns;
+import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.CheckpointManifest;
 import io.tablelog.core.format.CheckpointReference;
 import io.tablelog.core.format.PartReference;
@@ -17,10 +18,12 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param reference the published checkpoint. For a private checkpoint, which recovery writes to a
  *     temporary file, it is the older one from which the replay started.
+ * @param baseline the baseline from which the replay started, if {@code reference} is empty
  * @param parts reads the parts of {@code manifest}
  */
 public record Checkpoint(
     CheckpointReference reference,
+    Baseline baseline,
     CheckpointManifest manifest,
     BatchRuns batches,
     PartStore parts) {
@@ -31,6 +34,7 @@ public record Checkpoint(
   public static Checkpoint createEmpty(PartStore parts) {
     return new Checkpoint(
         CheckpointReference.getDefaultInstance(),
+        Baseline.getDefaultInstance(),
         CheckpointManifest.getDefaultInstance(),
         BatchRuns.createEmpty(parts),
         parts);
