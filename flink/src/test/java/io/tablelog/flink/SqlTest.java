@@ -398,6 +398,33 @@ class SqlTest extends FlinkFixture {
         .hasStackTraceContaining("The same job has written");
   }
 
+  /** Flink prunes a branch whose filter is FALSE, like one whose filter matches no partition. */
+  private void insertUnion(String firstSource, boolean hasSecondBranch) throws Exception {
+    tables = StreamTableEnvironment.create(createEnvironment(SequenceJob.FREQUENT_CHECKPOINTS));
+    declareTable("(id BIGINT)", "");
+    String definition =
+        "CREATE TABLE %s (id BIGINT) WITH ('connector' = 'datagen', 'fields.id.kind' = 'sequence', 'fields.id.start' = '%d', 'fields.id.end' = '%d')";
+    tables.executeSql(definition.formatted("first_ids", 0, 1));
+    tables.executeSql(definition.formatted("second_ids", 2, 3));
+    tables
+        .executeSql(
+            "INSERT INTO t SELECT id FROM %s UNION ALL SELECT id FROM second_ids WHERE %b"
+                .formatted(firstSource, hasSecondBranch))
+        .await();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"first_ids", "(VALUES (0), (1)) AS v(id)"})
+  void refusesARerunThatGainsASecondSource(String firstSource) throws Exception {
+    insertUnion(firstSource, false);
+
+    KnownBugs.expectFailure(
+        "flink-filtered-first-partition-doubles-rows",
+        () ->
+            assertThatThrownBy(() -> insertUnion(firstSource, true))
+                .hasStackTraceContaining("The same job has written"));
+  }
+
   @Test
   void appendsEachStatementWithoutCheckpoints() throws Exception {
     declareTable(COLUMNS, "");
