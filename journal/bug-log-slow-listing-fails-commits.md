@@ -6,9 +6,8 @@
 
 **Cause.** [The fix for log gaps](bug-known-k02-commit-into-log-gap.md) listed whenever the hint was absent, which is normal below 16 log objects.
 
-**Fix.** A load waits at most 5 s for a listing inside the limiter of loads, and the rest outside it. The S3 client gives listings ten times its timeout after one has timed out, so slow ones complete.
-An earlier fix opened the table without the listing, which [let a commit fork the log](bug-log-gap-after-old-hint.md).
+**Fix.** It lists only if the log has 16 objects, or if one of five sampled keys shows that it had. It waits for the listing for at most 5 s.
 
-**Cost.** A listing that never succeeds still fails the opening, with a retryable error.
+**Cost.** Five more GETs to open a new table. A gap stays undetected if the hint is lost and the listing is slow, or if all five keys are lost too.
 
-**Test.** `SlowListingTest` and `S3ObjectStoreTest.completesAListingThatTakesLongerThanTheRequestTimeout`.
+**Test.** `LogGapTest.opensATableWithoutAHintWhileListingsHang`.

@@ -192,13 +192,13 @@ public final class HeadProbe {
               unused ->
                   loadLimiter.limitLoad(
                       hasStartedLoad.getAndSet(true), () -> follower.catchUpBeyondGaps(hint)))
-          .thenCompose(unused -> follower.confirmByListing());
+          .thenCompose(unused -> follower.awaitListing())
+          .thenCompose(unused -> follower.catchUpWithListing());
     }
     if (mayMissGap()) {
       return follower
           .catchUpWithListing()
-          .thenCompose(unused -> follower.catchUpBeyondGaps(LogHint.readHint(follower.getStore())))
-          .thenCompose(unused -> follower.confirmByListing());
+          .thenCompose(unused -> follower.catchUpBeyondGaps(LogHint.readHint(follower.getStore())));
     }
     return windowSize < MAXIMUM_WINDOW_SIZE || isConfirmedWithin(LONG_BACKLOG_PERIOD)
         ? follower.catchUp(windowSize)

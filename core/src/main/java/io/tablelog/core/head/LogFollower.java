@@ -11,6 +11,7 @@ import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogSearch;
 import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.state.Checkpoint;
 import io.tablelog.core.state.ControlState;
 import io.tablelog.core.state.TableState;
@@ -20,6 +21,7 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,8 +40,8 @@ public final class LogFollower {
   /** After this many damaged checkpoints, recovery replays the whole log. */
   private static final int MAXIMUM_FALLBACK_COUNT = 2;
 
-  /** A load occupies memory that other tables wait for, so it proceeds without a slow listing. */
-  private static final Duration LOAD_LISTING_TIMEOUT = Duration.ofSeconds(5);
+  /** A slow listing must not fail the requests that wait for a table to open. */
+  private static final Duration OPENING_LISTING_TIMEOUT = Duration.ofSeconds(2);
 
   private record PreparedState(TableState before, TableState after) {}
 
@@ -47,11 +49,12 @@ public final class LogFollower {
   private final LogReader log;
   private final StateLoader loader;
   private final RecentVersions recentVersions = new RecentVersions();
-  private final LogListing listing;
 
+  private final AtomicLong listedSequence = new AtomicLong();
   private volatile @Nullable TableState state;
   private volatile @Nullable PreparedState prepared;
   private volatile long openingSequence;
+  private volatile CompletableFuture<Void> listing = completedFuture(null);
   private CompletableFuture<Void> rebase = completedFuture(null);
   private CompletableFuture<Void> recovery = completedFuture(null);
 
@@ -59,7 +62,6 @@ public final class LogFollower {
     this.store = store;
     this.log = log;
     this.loader = loader;
-    this.listing = new LogListing(store, loader.getScheduler());
   }
 
   /** Returns the state, or null before the table has been loaded. */
@@ -216,20 +218,32 @@ public final class LogFollower {
    * may be older than a gap of any length.
    */
   private long startListing(long foundSequence) {
-    var unused = listing.startListing(foundSequence);
+    CompletableFuture<Void> finished = new CompletableFuture<>();
+    listing = finished;
+    Scheduler.Cancellable timer =
+        loader.getScheduler().scheduleTask(OPENING_LISTING_TIMEOUT, () -> finished.complete(null));
+    var unused =
+        LogHint.listHighestSequence(store, foundSequence)
+            .thenAccept(sequence -> listedSequence.accumulateAndGet(sequence, Math::max))
+            .whenComplete(
+                (listed, failure) -> {
+                  if (failure != null) {
+                    LOGGER.debug("Cannot list the log of {}", store.getLocation(""), failure);
+                  }
+                  timer.cancelTask();
+                  finished.complete(null);
+                });
     return foundSequence;
   }
 
-  /** Completes {@link #catchUpBeyondGaps}, whose state may precede a gap until its listing ends. */
-  CompletableFuture<Void> confirmByListing() {
-    return listing
-        .awaitListing(getState().getSequence())
-        .thenCompose(unused -> catchUpWithListing());
+  /** The future never fails. A listing that outlasts it still affects {@link #isBehindListing}. */
+  CompletableFuture<Void> awaitListing() {
+    return listing;
   }
 
   boolean isBehindListing() {
     TableState current = state;
-    return current != null && current.getSequence() < listing.getHighestSequence();
+    return current != null && current.getSequence() < listedSequence.get();
   }
 
   /** Advances to the last listed object, or fails if that needs a lost one. */
@@ -241,8 +255,7 @@ public final class LogFollower {
         .thenCompose(
             unused ->
                 isBehindListing()
-                    ? LogSearch.findHeadBeyondGaps(
-                            log, listing.getHighestSequence(), INITIAL_WINDOW_SIZE)
+                    ? LogSearch.findHeadBeyondGaps(log, listedSequence.get(), INITIAL_WINDOW_SIZE)
                         .thenCompose(this::reloadState)
                     : completedFuture(null));
   }
@@ -265,21 +278,12 @@ public final class LogFollower {
 
   /** Without a usable hint, only a listing shows the objects beyond a long gap. */
   private CompletableFuture<Long> followListing(long foundSequence) {
-    return LogHint.mayHaveLostHint(store, foundSequence)
+    return LogHint.listLaterSequence(store, foundSequence, loader.getScheduler())
         .thenCompose(
-            isLost ->
-                isLost
-                    ? listing
-                        .startListing(foundSequence)
-                        .runAfterEither(
-                            loader.getScheduler().completeAfter(LOAD_LISTING_TIMEOUT), () -> {})
-                    : completedFuture(null))
-        .thenCompose(
-            unused ->
-                listing.getHighestSequence() <= foundSequence
+            listed ->
+                listed == 0
                     ? completedFuture(foundSequence)
-                    : LogSearch.findHeadBeyondGaps(
-                        log, listing.getHighestSequence(), INITIAL_WINDOW_SIZE));
+                    : LogSearch.findHeadBeyondGaps(log, listed, INITIAL_WINDOW_SIZE));
   }
 
   private CompletableFuture<Void> openLog(long hintedSequence) {

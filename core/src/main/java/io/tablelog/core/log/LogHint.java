@@ -5,11 +5,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.google.common.primitives.Longs;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Listings;
+import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.storage.ObjectStore;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -19,6 +22,8 @@ public final class LogHint {
   public static final int INTERVAL = 16;
 
   private static final String KEY = "log_hint";
+
+  private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(5);
 
   /** A sample of the keys that only a log with a hint can have. */
   private static final List<String> LONG_LOG_KEYS =
@@ -41,8 +46,24 @@ public final class LogHint {
                     .orElse(0L));
   }
 
-  /** Yields whether a log without a usable hint seems long enough to have had one. */
-  public static CompletableFuture<Boolean> mayHaveLostHint(ObjectStore store, long knownSequence) {
+  /**
+   * Replaces a missing hint with the highest listed sequence above {@code knownSequence}, or 0. It
+   * lists only a log that seems long enough to have had a hint, and gives up on a slow listing.
+   */
+  public static CompletableFuture<Long> listLaterSequence(
+      ObjectStore store, long knownSequence, Scheduler scheduler) {
+    return mayHaveLostHint(store, knownSequence)
+        .thenCompose(
+            isLost ->
+                isLost
+                    ? listHighestSequence(store, knownSequence)
+                        .applyToEither(
+                            scheduler.completeAfter(LISTING_TIMEOUT).thenApply(unused -> 0L),
+                            Function.identity())
+                    : CompletableFuture.completedFuture(0L));
+  }
+
+  private static CompletableFuture<Boolean> mayHaveLostHint(ObjectStore store, long knownSequence) {
     return knownSequence >= INTERVAL
         ? CompletableFuture.completedFuture(true)
         : Futures.collectResults(LONG_LOG_KEYS.stream().map(store::getObject).toList())

@@ -24,7 +24,6 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpMethod;
-import software.amazon.awssdk.http.apache.ApacheHttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.utils.Lazy;
 
@@ -74,12 +73,9 @@ final class S3Transport implements AutoCloseable {
     credentials = CredentialSource.selectSource(settings, stsHttpClient::getValue);
     // SLF4J prints a warning if one thread logs while another initializes it.
     var unused = LoggerFactory.getILoggerFactory();
-    ApacheHttpClient.Builder httpBuilder =
-        HttpClients.configureClient(settings, settings.usesTls());
     httpClient =
         new S3HttpClient(
-            startInBackground(
-                () -> new SlowListingClient(httpBuilder, settings.getRequestTimeout())),
+            startInBackground(HttpClients.configureClient(settings, settings.usesTls())::build),
             readLimiter,
             !settings.getEndpoints().isEmpty());
     client = startInBackground(() -> clientOptions.createClient(settings, httpClient, credentials));

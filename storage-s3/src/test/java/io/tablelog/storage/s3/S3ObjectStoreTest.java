@@ -61,19 +61,6 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     }
   }
 
-  @Test
-  void completesAListingThatTakesLongerThanTheRequestTimeout() throws IOException {
-    S3Settings settings =
-        S3Settings.forEndpoints(cluster.getEndpoints(), "test", "test")
-            .withRequestTimeout(Duration.ofSeconds(1));
-    cluster.getAdmin().setFaults(Faults.NONE.withListDelay(Duration.ofSeconds(2)));
-    try (ObjectStore slowStore = new S3ObjectStore(settings, "bucket", "slow-listings")) {
-      assertThat(slowStore.listObjects("", "").join().objects()).isEmpty();
-    } finally {
-      cluster.getAdmin().setFaults(Faults.NONE);
-    }
-  }
-
   @Override
   protected ObjectStore createStore() {
     S3Settings settings = S3Settings.forEndpoints(cluster.getEndpoints(), "test", "test");
