@@ -3,7 +3,7 @@
 import polars
 import pyarrow
 import pytest
-from pyiceberg.io.pyarrow import UnsupportedPyArrowTypeException
+from pyiceberg.exceptions import ResolveError
 
 from readers import open_catalog
 from tables import alter_table, create_table, import_files
@@ -64,14 +64,14 @@ def test_distinct_count_of_a_constant(warehouse, spark):
 
 @pytest.mark.xfail(
     reason="iceberg-pyiceberg-fails-on-imported-arrow-types",
-    raises=UnsupportedPyArrowTypeException,
+    raises=ResolveError,
     strict=True,
 )
-def test_imported_timestamp_with_a_time_zone(warehouse):
-    rows = {"seen": pyarrow.array([5], pyarrow.timestamp("us", "Europe/Oslo"))}
-    create_table(warehouse, "imported_zones", "seen timestamp", None)
-    import_files(warehouse, "imported_zones", {"0.parquet": rows})
-    assert len(warehouse.load_table("imported_zones").scan().to_arrow()) == 1
+def test_imported_fixed_length_binary(warehouse):
+    rows = {"code": pyarrow.array([b"ab"], pyarrow.binary(2))}
+    create_table(warehouse, "imported_codes", "code binary", None)
+    import_files(warehouse, "imported_codes", {"0.parquet": rows})
+    assert len(warehouse.load_table("imported_codes").scan().to_arrow()) == 1
 
 
 def test_inequality_in_a_disjunction_matches_no_null_partition(warehouse, spark):
