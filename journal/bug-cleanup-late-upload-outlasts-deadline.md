@@ -3,8 +3,10 @@
 Still open for an upload after day 27. The writer can be paused after its last check and before its PUT. The store accepts that PUT at any later time, because
 no object can fence an unconditional write, and only its writer knows the key. So no fix is possible for the writers of both releases, or for a program that writes its own file to an allocated path.
 
-That proof does not cover Tablelog's current writers. They could create an empty object, confirm their lease, and then write with `If-Match`, which fails once cleanup has deleted the empty object. That was not built.
-It would add a PUT and a lease check to every data file, staged list and checkpoint part, and would leave the other writers as they are.
+For Tablelog's current writers, a fence was built and undone. `Table.getObjectStore` created an empty object, confirmed the lease, and then wrote with `If-Match`, which should fail once cleanup has deleted that object.
+
+- The upload still landed in the simulation, after cleanup had deleted the empty object. That store follows MinIO, whose release of 2025-01-20 answered a PUT with `If-Match` on an absent key with 200, and stored it. Amazon S3 was not tried.
+- Each upload took three requests and a read of the head, so appends depended on reads. Six more tests of the verification module failed. In one overload seed, 582 of 7,230 appends committed.
 
 `ErasureTest.storesNoDeletedValueThatAWriterUploadsAfterTheDeadline`, an expected failure, delivers such a request after the
 deadline and after its writer has died.

@@ -6,8 +6,12 @@ Model-made directed tests of 9b1592aa found it.
 
 **Cause.** All operations shared one warning, but a table imports a location only once.
 
-**Fix.** The warning advises restoring the import's version, or appending the files. The rule stays: it is part of the replayed state, and compacted copies of the rows can return through another restore.
+**Fix.** The warning advises restoring the import's version, or appending the files. The repeated import is still refused.
 
-**Why the rest stays.** Only two kinds of entry can add a file outside the table's directory. An `IMPORT` is refused by `RecordRules` for any overlap, and its files must lie inside its location, so no other spelling passes. A `RESTORE` must yield exactly the files of a retained version. A new rule would make the released binaries replay the same log to another state, so it needs a new format version. No such attempt was built.
+**Failed attempt.** Only the committer checks the overlap, so a prototype accepted it on a table without live files. Import, delete, restore, checkpoint and `verify` then worked.
+But after a change of `statistics.column-count`, the second import gave the path another content hash, and `restore` refused the retained version of the first import. The prototype was undone.
+
+**What is left, by reading only.** `RestoreJob` and `FileLookup` must allow several content hashes for one path, and the committer must prove that restores undid every overlapping import.
+An earlier release gives a final refusal for the same request, so the protocol must also keep a delayed copy from landing through a newer server.
 
 **Test.** `RowCommandsTest.advisesRestoreForUndoneImport`, in which the repeated import is an expected failure.
