@@ -63,6 +63,7 @@ final class PurgeJob {
   private final Predicate filter;
   private final BiFunction<Table, Predicate, Compactor> createCompactor;
   private final Instant startTime;
+  private final FilteredSteps steps;
   private long rewrittenFileCount;
   private long deletedObjectCount;
   private long busyPartitionCount;
@@ -83,20 +84,21 @@ final class PurgeJob {
     this.options = options.withFullSweep(true).withErasesNow(true);
     this.createCompactor = createCompactor;
     this.startTime = catalog.getClock().instant();
+    this.steps = new FilteredSteps(catalog, name, filter);
   }
 
   PurgeResult runPurge() throws InterruptedException {
     // This also rejects a retention below the table's, before any file is rewritten.
     Duration retention = readBacklog().retention();
     rewriteFiles(filter);
-    DeletedValues values = catalog.findDeletedValues(name, options, filter);
+    DeletedValues values = findDeletedValues();
     Predicate selection = filter;
     if (!values.imports().locations().isEmpty() && !filter.equals(Predicates.alwaysTrue())) {
       Predicate affected = matchAffectedPartitions();
       if (!affected.equals(Predicates.alwaysFalse())) {
         selection = Predicates.or(filter, affected);
         rewriteFiles(selection);
-        values = catalog.findDeletedValues(name, options, filter);
+        values = findDeletedValues();
       }
     }
     return retention.compareTo(MAX_AWAITED_RETENTION) > 0
@@ -111,7 +113,7 @@ final class PurgeJob {
     if (hasRestoredValues()) {
       // The inputs of this rewrite are retained from now on.
       rewriteFiles(selection);
-      values = catalog.findDeletedValues(name, options, filter);
+      values = findDeletedValues();
       isErased = false;
     }
     // A checkpoint or a pin can keep values beyond the expiry of their versions.
@@ -177,10 +179,14 @@ final class PurgeJob {
     }
   }
 
+  private DeletedValues findDeletedValues() {
+    return steps.runStep(filter, selection -> catalog.findDeletedValues(name, options, selection));
+  }
+
   private void rewriteFiles(Predicate selection) {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        runCompactor(selection);
+        busyPartitionCount = steps.runStep(selection, this::runCompactor);
         return;
       } catch (TableUnavailableException
           | CommitOutcomeUnknownException
@@ -195,18 +201,19 @@ final class PurgeJob {
     }
   }
 
-  private void runCompactor(Predicate selection) {
+  /** Returns the number of partitions that other jobs kept from being rewritten. */
+  private long runCompactor(Predicate selection) {
     try {
       Table table = catalog.loadTable(name);
       rewriteStart = new RewriteStart(table, table.getSnapshot().getVersion());
       CompactionResult result =
           createCompactor.apply(table, selection).runPass(Compactor.DEFAULT_BUSY_TIMEOUT);
       rewrittenFileCount += result.removed().fileCount();
-      busyPartitionCount = result.deferredPartitionCount();
+      return result.deferredPartitionCount();
     } catch (TableNotFoundException | TableDroppedException dropped) {
       // Cleanup erases a dropped table, and rejects a name that never was one.
-      busyPartitionCount = 0;
       rewriteStart = null;
+      return 0;
     }
   }
 

@@ -2,6 +2,7 @@ package io.tablelog.maintenance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
@@ -179,6 +180,55 @@ class PurgeTest extends WarehouseTest {
 
     assertThat(result.complete()).isFalse();
     assertThat(listKeysWithSecret()).isNotEmpty();
+  }
+
+  @Test
+  void completesIfTheFilteredColumnIsDroppedAfterTheRewrite() throws Exception {
+    plantAndRemoveValue(Removal.DELETE);
+    AtomicInteger rewriteCount = new AtomicInteger();
+    runAfterEachRewrite(
+        () -> {
+          if (rewriteCount.incrementAndGet() == 1) {
+            users.alterTable(SchemaChange.dropColumn("email"));
+          }
+        });
+
+    assertThat(purgeUsers(HAS_SECRET, NO_RETENTION).complete()).isTrue();
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void isIncompleteIfAnotherColumnTakesTheFilteredNameAfterTheRewrite() throws Exception {
+    plantAndRemoveValue(Removal.DELETE);
+    runAfterEachRewrite(
+        () ->
+            users.alterTable(
+                SchemaChange.renameColumn("email", "former_email"),
+                SchemaChange.renameColumn("region", "email")));
+
+    PurgeResult result = purgeUsers(HAS_SECRET, CleanupOptions.DEFAULT);
+
+    assertThat(listKeysWithSecret()).isNotEmpty();
+    assertThat(result.complete()).isFalse();
+  }
+
+  @Test
+  void keepsItsFilterIfAnotherColumnIsDroppedAfterTheRewrite() throws Exception {
+    plantAndRemoveValue(Removal.DELETE);
+    runAfterEachRewrite(() -> users.alterTable(SchemaChange.dropColumn("id")));
+
+    assertThat(purgeUsers(HAS_SECRET, CleanupOptions.DEFAULT).rewrittenFileCount()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesAnUnknownFilterColumnBeforeAnyCommit() {
+    plantAndRemoveValue(Removal.DELETE);
+    long version = users.getSnapshot().getVersion();
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> purgeUsers(Predicates.equal("phone", SECRET), NO_RETENTION))
+        .withMessageContaining("phone");
+    assertThat(users.getSnapshot().getVersion()).isEqualTo(version);
   }
 
   @Test
