@@ -4,8 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.cli.framework.Quantities;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.CommitRefusedException;
 import io.tablelog.client.Table;
+import io.tablelog.client.TableNotFoundException;
 import io.tablelog.client.TableUnavailableException;
+import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.core.unit.Units;
 import io.tablelog.data.DataEngine;
 import io.tablelog.jobs.compaction.CompactionOptions;
@@ -77,17 +80,35 @@ public final class CompactCommand extends EngineCommand {
 
   @Override
   void runWithEngine(Catalog catalog, DataEngine engine) throws InterruptedException {
+    Compactor compactor =
+        continuous ? awaitCompactor(catalog, engine) : createCompactor(catalog, engine);
+    try {
+      runCompactor(compactor);
+    } catch (CommitRefusedException
+        | IllegalArgumentException
+        | TableNotFoundException
+        | VersionUnavailableException e) {
+      // The exit codes of these exceptions state that nothing was committed.
+      if (compactor.hasCommitted()) {
+        throw new IllegalStateException(
+            "Compaction of table %s failed after earlier commits: %s"
+                .formatted(tableName, e.getMessage()),
+            e);
+      }
+      throw e;
+    }
+  }
+
+  private void runCompactor(Compactor compactor) throws InterruptedException {
     if (continuous) {
-      awaitCompactor(catalog, engine)
-          .runContinuously(
-              getInterval(),
-              result -> {
-                if (result.commitCount() > 0) {
-                  getConsole().printMessage(describeResult(result));
-                }
-              });
+      compactor.runContinuously(
+          getInterval(),
+          result -> {
+            if (result.commitCount() > 0) {
+              getConsole().printMessage(describeResult(result));
+            }
+          });
     } else {
-      Compactor compactor = createCompactor(catalog, engine);
       CompactionResult result =
           runWithProgress(() -> compactor.runPass(Compactor.DEFAULT_BUSY_TIMEOUT));
       printResult(result, describeResult(result));

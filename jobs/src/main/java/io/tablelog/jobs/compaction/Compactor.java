@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,6 +64,8 @@ public final class Compactor {
   private CompactionOptions options;
   private Function<Schema, Predicate> filterFactory;
   private Duration interval = DEFAULT_INTERVAL;
+  private @Nullable CompactionPass lastPass;
+  private boolean hasEarlierCommit;
 
   /**
    * Runs a {@link io.tablelog.parquet.copy.FileCopier} on each group, in this process or in others.
@@ -206,6 +209,11 @@ public final class Compactor {
     return tracker.computeBacklog();
   }
 
+  /** Returns whether any pass or step, even a failed one, has an acknowledged commit. */
+  public boolean hasCommitted() {
+    return hasEarlierCommit || (lastPass != null && lastPass.getResult().commitCount() > 0);
+  }
+
   static boolean isTransient(RuntimeException failure) {
     return failure instanceof TableUnavailableException
         || failure instanceof CommitOutcomeUnknownException
@@ -232,12 +240,15 @@ public final class Compactor {
   }
 
   private CompactionPass beginPass(Head head) {
-    return new CompactionPass(
-        table,
-        fileStores,
-        new IsolatingCopier(table, copier, options, unreadableFiles),
-        head.snapshot().getVersion(),
-        isPurge() ? DeletedValues.PURGE_OPERATION : "compact");
+    hasEarlierCommit = hasCommitted();
+    lastPass =
+        new CompactionPass(
+            table,
+            fileStores,
+            new IsolatingCopier(table, copier, options, unreadableFiles),
+            head.snapshot().getVersion(),
+            isPurge() ? DeletedValues.PURGE_OPERATION : "compact");
+    return lastPass;
   }
 
   private boolean isPurge() {
