@@ -58,18 +58,13 @@ final class ChangeIntents {
   }
 
   /**
-   * Deletes {@code target} and returns true if it exists. The intent is a directory, into which the
-   * file moves.
+   * Deletes the regular file {@code target}. The intent is a directory, into which the file moves.
    */
-  boolean deleteFile(Path target) throws IOException {
-    if (!Files.isRegularFile(target)) {
-      return false;
-    }
+  void deleteFile(Path target) throws IOException {
     Path intent = Files.createDirectory(createIntentPath(target, ""));
     try {
       revokeIntents(target, CONDITIONAL_TAG, intent);
       Files.move(target, intent.resolve(DELETED_FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
-      return true;
     } finally {
       deleteStagingEntry(intent);
     }

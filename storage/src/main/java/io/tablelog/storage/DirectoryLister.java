@@ -51,6 +51,11 @@ final class DirectoryLister {
     }
   }
 
+  /** Unlike {@link Files#isRegularFile}, does not take an I/O error for absence. */
+  boolean isRegularFile(Path path) throws IOException {
+    return findAttributes(path).filter(BasicFileAttributes::isRegularFile).isPresent();
+  }
+
   /** Returns the first {@code limit} objects with {@code prefix} after {@code startAfter}. */
   List<ObjectInfo> listObjects(String prefix, String startAfter, int limit) throws IOException {
     // A directory sorts before its descendants, so expanding it when it is polled keeps key order.

@@ -38,6 +38,7 @@ final class DurableFileWriter {
 
   private final Path root;
   private final RootIdentity identity;
+  private final DirectoryLister lister;
   private final Path stagingDirectory;
   private final ChangeIntents intents;
   private volatile boolean initialized;
@@ -46,6 +47,7 @@ final class DurableFileWriter {
   DurableFileWriter(Path root, RootIdentity identity) {
     this.identity = identity;
     this.root = root;
+    this.lister = new DirectoryLister(root, identity);
     this.stagingDirectory = root.resolve(STAGING_DIRECTORY);
     this.intents = new ChangeIntents(root, stagingDirectory);
   }
@@ -104,7 +106,15 @@ final class DurableFileWriter {
   void deleteFile(Path target) throws IOException {
     initializeRoot();
     deleteAbandonedFiles();
-    var unused = retryChange(() -> intents.deleteFile(target));
+    var unused =
+        retryChange(
+            () -> {
+              boolean exists = lister.isRegularFile(target);
+              if (exists) {
+                intents.deleteFile(target);
+              }
+              return exists;
+            });
   }
 
   /** Makes the directory entries from the root to {@code path} durable. */
@@ -121,9 +131,9 @@ final class DurableFileWriter {
     }
   }
 
-  private static boolean hasEtag(Path file, String etag) throws IOException {
+  private boolean hasEtag(Path file, String etag) throws IOException {
     try {
-      return Files.isRegularFile(file)
+      return lister.isRegularFile(file)
           && StoredObject.computeEtag(Files.readAllBytes(file)).equals(etag);
     } catch (NoSuchFileException e) {
       return false;

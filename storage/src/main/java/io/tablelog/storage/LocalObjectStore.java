@@ -221,7 +221,7 @@ public final class LocalObjectStore implements ObjectStore {
   private int deleteFiles(List<Path> paths) throws IOException {
     Map<Path, Path> deletedFileByDirectory = new HashMap<>();
     for (Path path : paths) {
-      if (lister.findAttributes(path).filter(BasicFileAttributes::isRegularFile).isPresent()) {
+      if (lister.isRegularFile(path)) {
         writer.deleteFile(path);
         deletedFileByDirectory.put(path.getParent(), path);
       }

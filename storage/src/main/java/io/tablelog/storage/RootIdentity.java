@@ -3,6 +3,7 @@ package io.tablelog.storage;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +32,11 @@ final class RootIdentity {
 
   void checkUnchanged() throws IOException {
     Observation last = observation;
-    if (last == null || (Files.exists(root) && last.rootInode().equals(readInode()))) {
+    if (last == null || (isPresent(root) && last.rootInode().equals(readInode()))) {
       return;
     }
     // Some file systems do not keep inode numbers. Another table may have a file of the same name.
-    if (!Files.exists(last.lastFile())
+    if (!isPresent(last.lastFile())
         || !Files.getLastModifiedTime(last.lastFile()).equals(last.modificationTime())) {
       throw new FileSystemException(
           root.toString(),
@@ -43,6 +44,16 @@ final class RootIdentity {
           "The directory is absent or was replaced; check that its volume is mounted");
     }
     observation = new Observation(readInode(), last.lastFile(), last.modificationTime());
+  }
+
+  /** Unlike {@link Files#exists}, does not take an I/O error for absence. */
+  private static boolean isPresent(Path path) throws IOException {
+    try {
+      path.getFileSystem().provider().checkAccess(path);
+      return true;
+    } catch (NoSuchFileException e) {
+      return false;
+    }
   }
 
   private Object readInode() throws IOException {
