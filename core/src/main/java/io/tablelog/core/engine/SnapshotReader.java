@@ -25,6 +25,7 @@ import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.TableState;
 import io.tablelog.core.state.TableVersion;
+import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -40,7 +41,8 @@ final class SnapshotReader {
   /** Evaluating a larger predicate is a long computation, even on the files of one partition. */
   private static final int MAX_SHORT_PREDICATE_BYTE_COUNT = 8 << 10;
 
-  private record CreationSearch(long incarnation, CompletableFuture<Boolean> hasRows) {}
+  private record CreationSearch(
+      long incarnation, CompletableFuture<Boolean> hasRows, boolean isRetry) {}
 
   private final LogFollower follower;
   private final HeadProbe probe;
@@ -48,7 +50,8 @@ final class SnapshotReader {
   private final LogReader log;
 
   private volatile boolean hasPlanned;
-  private volatile CreationSearch creationSearch = new CreationSearch(0, completedFuture(false));
+  private volatile CreationSearch creationSearch =
+      new CreationSearch(0, completedFuture(false), /* isRetry= */ false);
 
   SnapshotReader(LogFollower follower, HeadProbe probe, VersionResolver versions, LogReader log) {
     this.follower = follower;
@@ -249,7 +252,8 @@ final class SnapshotReader {
   }
 
   /**
-   * Searches once for each incarnation. A damaged old log object must not fail reads of the head.
+   * Searches once for each incarnation. A damaged or unreadable old log object must not fail reads
+   * of the head, so a failed search yields false, and no read waits for its retry.
    */
   private CompletableFuture<Boolean> searchCreation(TableState state) {
     long incarnation = state.getHeader().getIncarnation();
@@ -261,9 +265,14 @@ final class SnapshotReader {
               Futures.recoverFailure(
                   CompoundCommits.isCreatedWithRows(incarnation, state, log),
                   CorruptLogException.class,
-                  damage -> completedFuture(false)));
+                  damage -> completedFuture(false)),
+              /* isRetry= */ search.incarnation() == incarnation);
       creationSearch = search;
     }
-    return search.hasRows();
+    if (search.isRetry() && !search.hasRows().isDone()) {
+      return completedFuture(false);
+    }
+    return Futures.recoverFailure(
+        search.hasRows(), StorageException.class, failure -> completedFuture(false));
   }
 }
