@@ -112,7 +112,16 @@ public final class AsyncTable {
 
   public CompletableFuture<Snapshot> getSnapshotAt(Instant time) {
     return Futures.callOperation(
-        () -> session.readSnapshot(ReadRequest.newBuilder().setTimestampMs(time.toEpochMilli())));
+        () ->
+            session.readSnapshot(ReadRequest.newBuilder().setTimestampMs(toSaturatedMillis(time))));
+  }
+
+  private static long toSaturatedMillis(Instant time) {
+    try {
+      return time.toEpochMilli();
+    } catch (ArithmeticException overflow) {
+      return time.isBefore(Instant.EPOCH) ? Long.MIN_VALUE : Long.MAX_VALUE;
+    }
   }
 
   public CompletableFuture<ScanPlan> planScan(Predicate predicate, Duration maxStaleness) {

@@ -94,7 +94,8 @@ final class BatchHistory {
       ReadRequest.Builder selection, String prefix, List<String> writerIds) {
     String upperBound =
         writerIds.isEmpty()
-            ? prefix + Character.toString(Character.MAX_CODE_POINT)
+            ? prefix
+                + Character.toString(Character.MAX_CODE_POINT).repeat(BatchId.MAX_WRITER_ID_LENGTH)
             : writerIds.get(writerIds.size() - 1);
     // The bound may be reserved or too long for a BatchId.
     BatchKey bound =

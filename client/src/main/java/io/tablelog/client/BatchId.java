@@ -19,7 +19,7 @@ import java.io.Serializable;
  */
 public record BatchId(String writerId, long batchNumber, String sourceId) implements Serializable {
   private static final String GENERATED_PREFIX = "tablelog:";
-  private static final int MAX_WRITER_ID_LENGTH = 256;
+  static final int MAX_WRITER_ID_LENGTH = 256;
   private static final int MAX_SOURCE_ID_LENGTH = 1024;
 
   public BatchId {
