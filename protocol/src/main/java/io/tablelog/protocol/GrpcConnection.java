@@ -44,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -52,8 +53,16 @@ public final class GrpcConnection implements ServerConnection, TableBackend, Aut
   /** For a request whose context has no deadline. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
 
-  private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(20);
+  private static final KeepAlive COMMIT_KEEP_ALIVE =
+      new KeepAlive(Duration.ofSeconds(20), Duration.ofSeconds(20));
+
+  /** {@link #pingServer} does not test read channels, so only this detects a dropped one. */
+  private static final KeepAlive READ_KEEP_ALIVE =
+      new KeepAlive(Duration.ofSeconds(15), Duration.ofSeconds(5));
+
   private static final int READ_CHANNEL_COUNT = 2;
+
+  private record KeepAlive(Duration interval, Duration timeout) {}
 
   private final ConnectionSecurity security;
   private final byte[] warehouse;
@@ -81,10 +90,14 @@ public final class GrpcConnection implements ServerConnection, TableBackend, Aut
     this.security = security;
     this.warehouse = warehouse.getBytes(StandardCharsets.UTF_8);
     ChannelCredentials credentials = createCredentials(endpoint.getHost(), security);
-    Supplier<Supplier<ManagedChannel>> lazyChannels =
-        () -> LazyValues.memoizeResult(() -> openChannel(endpoint, credentials, executor));
-    this.commitChannel = lazyChannels.get();
-    this.readChannels = Stream.generate(lazyChannels).limit(READ_CHANNEL_COUNT).toList();
+    Function<KeepAlive, Supplier<ManagedChannel>> lazyChannels =
+        keepAlive ->
+            LazyValues.memoizeResult(() -> openChannel(endpoint, credentials, executor, keepAlive));
+    this.commitChannel = lazyChannels.apply(COMMIT_KEEP_ALIVE);
+    this.readChannels =
+        Stream.generate(() -> lazyChannels.apply(READ_KEEP_ALIVE))
+            .limit(READ_CHANNEL_COUNT)
+            .toList();
   }
 
   @Override
@@ -193,7 +206,10 @@ public final class GrpcConnection implements ServerConnection, TableBackend, Aut
   }
 
   private synchronized ManagedChannel openChannel(
-      HostAndPort endpoint, ChannelCredentials credentials, Executor executor) {
+      HostAndPort endpoint,
+      ChannelCredentials credentials,
+      Executor executor,
+      KeepAlive keepAlive) {
     checkState(!closed, "The client is closed");
     ManagedChannel channel =
         Grpc.newChannelBuilderForAddress(endpoint.getHost(), endpoint.getPort(), credentials)
@@ -201,7 +217,8 @@ public final class GrpcConnection implements ServerConnection, TableBackend, Aut
             .disableRetry()
             .disableServiceConfigLookUp()
             .maxInboundMessageSize(Integer.MAX_VALUE)
-            .keepAliveTime(KEEP_ALIVE_INTERVAL.toSeconds(), TimeUnit.SECONDS)
+            .keepAliveTime(keepAlive.interval().toSeconds(), TimeUnit.SECONDS)
+            .keepAliveTimeout(keepAlive.timeout().toSeconds(), TimeUnit.SECONDS)
             .build();
     openChannels.add(channel);
     return channel;
