@@ -10,3 +10,14 @@ without a limit was built and run, and [failed the commits of undamaged tables](
 - **Cost.** One LIST for each opening, and up to 2 s if listings are slow.
 - **Test.** `OldHintTest` and `LogGapTest.commitsNothingIntoAGapThatOnlyAListingShows`. `LogGapTest.findsTheHeadBeyondALongGapWhileListingsFail` is an expected failure.
 - **Undone attempt:** Commit 45446815 confirmed no head until a listing had succeeded. With listings of 12 s it read all 80 files, where the former build read 17. It caused [log-listing-of-21s-fails-opening](bug-log-listing-of-21s-fails-opening.md), which needs no lost object.
+- **Failed attempt:** That commit was built again with a socket timeout of 120 s for every listing, so that only the call's deadline ends one. The table shows `tablelog describe` of an undamaged table, with its timeout of 30 s.
+  The format promises that no read or commit fails because a listing does, so the attempt was not kept.
+
+| Listings | Without the attempt | With it |
+|---|---|---|
+| take 21 s | succeeds | succeeds |
+| take 35 s | succeeds | times out |
+| get 503 | succeeds | times out |
+| get 403 | succeeds | fails |
+
+While listings fail, a log that ends at object N and one that continues after a long enough gap answer any finite set of GETs alike. A process must open both or neither.
