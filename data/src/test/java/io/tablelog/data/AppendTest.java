@@ -75,6 +75,36 @@ class AppendTest extends WarehouseTest {
   }
 
   @Test
+  void refusesFileWhosePartitionValueIsOnlyInItsPath() throws Exception {
+    Table table = createTable("id int, tag string, note string", "tag");
+    List<Path> files =
+        List.of(
+            writeFile("rows.csv", "id\n1\n"),
+            writeFile("rows.jsonl", "{\"id\": 1}\n"),
+            writeParquet("exact.parquet", "SELECT 1 AS id"),
+            writeParquet("converted.parquet", "SELECT 1::BIGINT AS id"));
+
+    for (Path file : files) {
+      Path partitioned = copyToDirectory(file, "Tag=sale");
+      assertThatThrownBy(() -> appendFile(table, partitioned))
+          .hasMessageContaining("lacks the partition column 'tag'");
+      Job overwrite = engine.overwriteRows(table, RowSource.ofFiles(List.of(partitioned)), "true");
+      assertThatThrownBy(overwrite::commitWithoutBatchId)
+          .hasMessageContaining("lacks the partition column 'tag'");
+      appendFile(table, copyToDirectory(file, "tag=__HIVE_DEFAULT_PARTITION__"));
+      appendFile(table, copyToDirectory(file, "note=a/tags=b"));
+    }
+    appendFile(table, copyToDirectory(writeFile("tagged.csv", "id,tag\n1,new\n"), "tag=sale"));
+
+    assertThat(queryRows("SELECT count(*), max(tag) FROM t")).containsExactly(List.of(9L, "new"));
+  }
+
+  private static Path copyToDirectory(Path file, String directoryName) throws IOException {
+    Path parent = Files.createDirectories(file.resolveSibling(directoryName));
+    return Files.copy(file, parent.resolve(file.getFileName()));
+  }
+
+  @Test
   void returnsEveryTypeAsWritten() {
     Table table = createTable(ALL_TYPES);
     List<Object> nullRow = createRow(new Object[14]);

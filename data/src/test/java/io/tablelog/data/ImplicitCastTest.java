@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.Table;
+import io.tablelog.core.schema.TableDefinition;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Comparisons in row changes whose operands have different types. */
 class ImplicitCastTest extends WarehouseTest {
@@ -84,6 +89,10 @@ class ImplicitCastTest extends WarehouseTest {
         n IN (SELECT k FROM $file a ANTI JOIN (SELECT 1234 AS z) b ON a.z = b.z JOIN range(1) ON true)
         zip COLLATE NOCASE = 1234
         struct_extract({z: zip}, 'z') = 1234
+        n IN [9, '1.4']
+        n IN (VALUES (9), ('1.4'))
+        n = ANY (ARRAY[9, '1.4'])
+        seen::DATE IN [DATE '2019-01-01', '2024-01-01 10:00:00']
         f = 16777217
         f NOT IN (0.1, 1e3)
         wide IN (SELECT 1.005)
@@ -128,6 +137,9 @@ class ImplicitCastTest extends WarehouseTest {
         SELECT k FROM (SELECT k, count(*) AS z FROM $file GROUP BY k, z HAVING z = $value)
         SELECT k FROM (SELECT k, count(*) AS z FROM $file GROUP BY ALL HAVING z = 1 AND max(z) = $value)
         SELECT k FROM (SELECT k, count(*) AS z FROM $file GROUP BY k HAVING z = len(list_filter(list(z), lambda z: z = $value)))
+        SELECT k FROM (SELECT k, max(z) AS x FROM (SELECT *, 0 AS x FROM $file) GROUP BY k HAVING x.nullif('9') = $value)
+        SELECT k FROM (SELECT k, max(z) AS x FROM (SELECT *, 0 AS x FROM $file) GROUP BY k HAVING x.lower() = $value)
+        SELECT k FROM (SELECT k, count(*) AS z FROM $file a GROUP BY k HAVING a.z.max() = $value AND z.min() <> '')
         SELECT k FROM $file a WHERE len(list_filter([$value], lambda x: x = a.z)) > 0
         SELECT k FROM $file a WHERE len([x FOR x IN [a.z] IF x = $value]) > 0
         SELECT k FROM $file GROUP BY k HAVING len(list_filter(list(z), lambda x: x = $value)) > 0
@@ -169,6 +181,9 @@ class ImplicitCastTest extends WarehouseTest {
             "seen = TIMESTAMP '2024-01-01 00:00:00+02'",
             "seen_ntz = '2024-01-01 00:00:00 0200'::datetime",
             "seen_ntz < CAST('2024-01-01 10:00 pm' AS timestamp(3))",
+            "seen_ntz::TIME < '10:00:00 PM UTC'",
+            "seen_ntz::TIME < '10:00:00+02:00 UTC'",
+            "seen_ntz::TIME::TIME_NS < TIME_NS '10:00:00 PM'",
             "seen_ntz::TIME < TIME '10:00:00 PM'")) {
       softly
           .assertThatCode(() -> assignValue("n", "n", condition))
@@ -181,6 +196,7 @@ class ImplicitCastTest extends WarehouseTest {
     assertSelectsFirstRow(softly, "seen = TIMESTAMPTZ '2024-01-01 02:00:00+02'");
     assertSelectsFirstRow(softly, "seen = TIMESTAMP WITH TIME ZONE '2024-01-01 01:00:00 CET'");
     assertSelectsFirstRow(softly, "n = 1 AND seen_ntz::TIME < TIME '10:00:00'");
+    assertSelectsFirstRow(softly, "n = 1 AND seen_ntz::TIME < '10:00:00.5 UTC'");
     softly.assertAll();
   }
 
@@ -196,6 +212,86 @@ class ImplicitCastTest extends WarehouseTest {
 
     assertThat(queryRows("SELECT seen_ntz::VARCHAR FROM t ORDER BY n"))
         .containsExactly(List.of("2024-01-01 00:00:00"), List.of("2024-01-01 10:00:00"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "date, DATE, 15/01/25, 2025-01-15, year",
+    "timestamp_ntz, TIMESTAMP, 25-02-01 10:00:00, 2025-02-01 10:00:00, year",
+    "timestamp_ntz, TIMESTAMP, 2025-02-01 10:00:00 PM, 2025-02-01 22:00:00 UTC, suffix",
+    "timestamp, TIMESTAMPTZ, 1/2/25, 2025/2/1, year",
+    "timestamp, TIMESTAMPTZ, 2025-07-01 12:00:00 UTC+05:30, 2025-07-01 12:00:00 UTC+05:00, zone",
+    "timestamp, TIMESTAMPTZ, 2025-07-01 12:00:00 BST, 2025-07-01 12:00:00 Europe/London, zone",
+    "timestamp, TIMESTAMPTZ, 2025-07-01 12:00:00 pst, 2025-01-01 12:00:00 pst, zone",
+    "timestamp, TIMESTAMPTZ, 2025-07-01 12:00:00 CST, 2025-07-01 12:00:00 GMT, zone"
+  })
+  void refusesMisreadTimeTextInEveryCast(
+      String type, String sqlType, String misreadText, String validText, String reason)
+      throws IOException {
+    Table times =
+        catalog.createTable(
+            "times",
+            TableDefinition.parseText(
+                "v $t, s struct<a int, v $t>, l list<$t>, m map<string, list<$t>>"
+                    .replace("$t", type)));
+    appendFile(times, writeFile("times.jsonl", "{\"v\": null}\n"));
+    String assignments =
+        """
+        v = '$text'
+        v = $type '$text'
+        v = to_json('$text')
+        v = coalesce(v, '$text')
+        v = greatest('$text', v)
+        v = if(v IS NULL, '$text', v)
+        v = CASE WHEN v IS NULL THEN v ELSE '$text' END
+        v = CASE WHEN v <= '$text' THEN v END
+        v = CASE WHEN date_diff('hour', v, '$text') = 0 THEN v END
+        v = '$text'::VARIANT
+        s = {v: '$text'}
+        s = '{"a": 1, "v": "$text"}'::JSON
+        s = '{"v": "$text"}'
+        l = [v, '$text']
+        l = '["$text", NULL]'
+        m = '{k=["$text"]}'
+        """;
+    SoftAssertions softly = new SoftAssertions();
+    for (String assignment : assignments.replace("$type", sqlType).lines().toList()) {
+      // DuckDB refuses every named zone in these types.
+      if (reason.equals("zone") && assignment.matches("(?i).*(json|variant).*")) {
+        continue;
+      }
+      Consumer<String> assignText =
+          text ->
+              engine
+                  .updateRows(
+                      times,
+                      Map.of(
+                          assignment.substring(0, 1),
+                          assignment.substring(4).replace("$text", text)),
+                      "true")
+                  .commitWithoutBatchId();
+      softly
+          .assertThatCode(() -> assignText.accept(misreadText))
+          .as(assignment)
+          .hasMessageContaining(reason);
+      softly
+          .assertThatCode(() -> assignText.accept(validText))
+          .as(assignment)
+          .doesNotThrowAnyException();
+    }
+    softly.assertAll();
+    assertThat(
+            queryRows(
+                "SELECT list_distinct([v, s.v, l[1], m['k'][1]]) = [%s '%s'] FROM times"
+                    .formatted(sqlType, validText)))
+        .containsExactly(List.of(true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n = 1 OR 2", "zip = '1234' OR '1'", "NOT (n <> 1 AND -2.5)"})
+  void refusesConstantOperandThatIsNotBoolean(String condition) {
+    assertThatThrownBy(() -> assignValue("n", "n", condition))
+        .hasMessageContaining("expected BOOLEAN");
   }
 
   @Test
@@ -244,6 +340,12 @@ class ImplicitCastTest extends WarehouseTest {
         (n, zip) IN (SELECT (k, z) FROM $file WHERE k = 1) AND (n, zip) IN (SELECT k, z FROM $file)
         n = 1 AND {a: n, b: zip} IN (SELECT {a: k, b: z} FROM $file)
         (n, zip) IN ((1, '1234'), (3, NULL))
+        n IN [9, '1', '7.0', NULL] AND zip IN ['1.5', zip] AND f IN [f, '0.1']
+        seen::DATE IN [DATE '2019-01-01', '2024-01-01 00:00:00']
+        (n, zip) IN (VALUES (9, '1.5'), ('1.0', trim('1234')))
+        coalesce(seen::DATE, '9999-12-31 23:59:59') = '2024-01-01' AND coalesce(zip, '1/2/24 1:00 PM') <> ''
+        seen_ntz = strptime('01/01/24', '%d/%m/%y') AND seen > '0015-01-25' AND zip <> '15/01/25'
+        1 AND (0 OR n = 1 OR false OR NULL OR 1 = 2 OR 0::BOOLEAN) AND id
         """
             .lines()
             .toList();

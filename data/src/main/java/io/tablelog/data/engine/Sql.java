@@ -122,20 +122,32 @@ public final class Sql {
    * Returns the name that DuckDB's {@code typeof} gives a scalar, or the syntax of a nested type.
    */
   public static String formatType(Type type) {
-    if (type instanceof DecimalType decimal) {
-      return "DECIMAL(" + decimal.precision() + "," + decimal.scale() + ")";
-    }
+    return formatType(type, Sql::formatScalarType);
+  }
+
+  /** Returns the name of {@code type}, with each scalar in it named by {@code formatScalar}. */
+  public static String formatType(Type type, Function<Type, String> formatScalar) {
     if (type instanceof ListType list) {
-      return formatType(list.element().type()) + "[]";
+      return formatType(list.element().type(), formatScalar) + "[]";
     }
     if (type instanceof MapType) {
-      return "MAP(" + joinItems(type.getChildren(), child -> formatType(child.type())) + ")";
+      return "MAP("
+          + joinItems(type.getChildren(), child -> formatType(child.type(), formatScalar))
+          + ")";
     }
     if (type instanceof StructType) {
       return "STRUCT("
           + joinItems(
-              type.getChildren(), child -> quoteName(child.name()) + " " + formatType(child.type()))
+              type.getChildren(),
+              child -> quoteName(child.name()) + " " + formatType(child.type(), formatScalar))
           + ")";
+    }
+    return formatScalar.apply(type);
+  }
+
+  private static String formatScalarType(Type type) {
+    if (type instanceof DecimalType decimal) {
+      return "DECIMAL(" + decimal.precision() + "," + decimal.scale() + ")";
     }
     return switch ((PrimitiveType) type) {
       case BOOLEAN, BIGINT, FLOAT, DOUBLE, DATE -> ((PrimitiveType) type).name();

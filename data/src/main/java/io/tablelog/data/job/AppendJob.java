@@ -11,6 +11,7 @@ import io.tablelog.data.engine.Database;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.file.DataFileWriter;
 import io.tablelog.data.input.Input;
+import io.tablelog.data.input.PartitionDirectories;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.data.input.SmallParquetFiles;
 import io.tablelog.data.input.WriteLimits;
@@ -137,11 +138,14 @@ public final class AppendJob extends TableJob {
       }
       rowInputs.add(rows.get());
     }
-    return writeRows(rowInputs, definition, allocator);
+    return writeRows(inputs, rowInputs, definition, allocator);
   }
 
   private List<DataFile> writeRows(
-      List<Input.Rows> inputs, TableDefinition definition, FileAllocator allocator) {
+      List<Input> inputs,
+      List<Input.Rows> rowInputs,
+      TableDefinition definition,
+      FileAllocator allocator) {
     try (TableWriter writer =
         new TableWriter(
             definition,
@@ -149,15 +153,17 @@ public final class AppendJob extends TableJob {
             allocator::allocatePath,
             database.getWriterOptions())) {
       writer.shareMemoryLimit();
-      for (Input.Rows input : inputs) {
-        var unused =
-            input.readRows(
+      for (int index = 0; index < inputs.size(); index++) {
+        Input.Rows rows = rowInputs.get(index);
+        Input.Columns columns =
+            rows.readRows(
                 database.getThreadCount(),
                 /* allowsOmissions= */ false,
                 row -> {
                   writer.writeRow(row);
                   WriteLimits.checkPartitionCount(definition, writer.getPartitionCount());
                 });
+        PartitionDirectories.checkInput(definition, inputs.get(index), columns);
       }
       writer.flushPendingRows();
       WriteLimits.checkPartitionCount(definition, writer.getPartitionCount());

@@ -6,7 +6,6 @@ import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.ListType;
 import io.tablelog.core.schema.MapType;
-import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.StructType;
 import io.tablelog.core.schema.Type;
 import io.tablelog.data.engine.Sql;
@@ -42,12 +41,8 @@ final class AssignmentCasts {
       return "coalesce(%s, %s)"
           .formatted(Sql.formatWidestDecimal(value, decimal.scale()), Sql.formatCast(value, type));
     }
-    if (type == PrimitiveType.TIMESTAMP_NTZ && source.name().equals("VARCHAR")) {
-      return "CASE WHEN %s THEN error(%s || %3$s) ELSE %3$s END"
-          .formatted(
-              TimeSuffixes.formatCondition(value, "TIMESTAMP"),
-              Sql.quoteText("Column '" + path + "' cannot store the offset or suffix of "),
-              value);
+    if (source.name().matches("VARCHAR|JSON|VARIANT")) {
+      return AssignedTexts.addTimeChecks(value, source, field, path);
     }
     if (type instanceof ListType list && source.name().equals(ValueType.LIST)) {
       return "list_transform(%s, lambda %s: %s)"

@@ -1,5 +1,7 @@
 package io.tablelog.data.sql;
 
+import static io.tablelog.data.sql.FunctionCalls.listArguments;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -48,11 +50,6 @@ record ComparisonRules(Session session, NameScope scope, List<Field> columns) {
           "map_extract",
           "map_extract_value",
           "element_at");
-
-  /**
-   * Any other qualifier of a function's name is a column, as in {@code tags.list_contains('a')}.
-   */
-  private static final Set<String> FUNCTION_QUALIFIERS = Set.of("main", "system", "pg_catalog");
 
   /** These compare their two arguments, or the elements of both. */
   private static final Set<String> EQUALITY_FUNCTIONS =
@@ -111,7 +108,7 @@ record ComparisonRules(Session session, NameScope scope, List<Field> columns) {
       checkTree(node.path("replace_list"));
       return;
     }
-    TimeSuffixes.checkLiteral(session, node);
+    new ConstantCasts(session, scope).checkNode(node);
     String function = Ascii.toLowerCase(node.path("function_name").asText());
     List<JsonNode> arguments = listArguments(node);
     if (arguments.size() > 1
@@ -435,24 +432,6 @@ record ComparisonRules(Session session, NameScope scope, List<Field> columns) {
 
   private static boolean isRow(JsonNode node) {
     return node.path("function_name").asText().equals("row");
-  }
-
-  private static List<JsonNode> listArguments(JsonNode node) {
-    List<JsonNode> arguments = new ArrayList<>();
-    List<JsonNode> path = node.at("/qualified_name/path").valueStream().toList();
-    if (node.has("function_name")
-        && path.size() > 1
-        && !FUNCTION_QUALIFIERS.contains(Ascii.toLowerCase(path.get(path.size() - 2).asText()))) {
-      ObjectNode column =
-          JsonNodeFactory.instance
-              .objectNode()
-              .put("class", "COLUMN_REF")
-              .put("type", "COLUMN_REF");
-      column.putArray("column_names").addAll(path.subList(0, path.size() - 1));
-      arguments.add(column);
-    }
-    node.path("arguments").forEach(argument -> arguments.add(argument.path("expression")));
-    return arguments;
   }
 
   private String formatNodes(List<JsonNode> nodes) {

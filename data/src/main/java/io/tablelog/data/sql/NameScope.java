@@ -74,6 +74,7 @@ record NameScope(
    */
   JsonNode qualifyAliases(JsonNode query) {
     JsonNode having = query.path("having").deepCopy();
+    FunctionCalls.expandMethodCalls(having);
     for (JsonNode item : query.path("select_list")) {
       qualifyAlias(query, having, item.path("alias").asText());
     }

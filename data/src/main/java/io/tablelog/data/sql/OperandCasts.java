@@ -198,12 +198,8 @@ record OperandCasts(Session session, boolean isOrdering, boolean unifiesTypes) {
   }
 
   private void checkTimeTexts(Operand subject, Operand other, String commonType) {
-    if (TimeSuffixes.ignoresSuffix(commonType)) {
-      refuseValues(
-          subject,
-          other,
-          TimeSuffixes.formatCondition("v", commonType),
-          "whose offset or suffix would be dropped; remove it, or cast the string to TIMESTAMPTZ");
+    for (TimeTextRule rule : TimeTextRule.listRules(commonType)) {
+      refuseValues(subject, other, rule.formatCondition("v", commonType), rule.getReason());
     }
     if (other.isInclusiveUpperBound() || commonType.endsWith("_NS")) {
       return;

@@ -11,6 +11,7 @@ import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
 import io.tablelog.data.input.Input;
 import io.tablelog.data.input.MemberUsage;
+import io.tablelog.data.input.PartitionDirectories;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.data.input.WriteLimits;
 import java.nio.file.Path;
@@ -53,10 +54,14 @@ public final class InputRows {
     this.session = session;
     this.staged = new StagingTable(session, schema);
     for (Input input : source.openInputs(schema)) {
-      parts.add(
+      Part part =
           input instanceof Input.Rows rows
               ? stageRows(rows)
-              : addParquet(((Input.Parquet) input).path()));
+              : addParquet(((Input.Parquet) input).path());
+      if (!allowsOmissions) {
+        PartitionDirectories.checkInput(definition, input, part.columns());
+      }
+      parts.add(part);
     }
     checkPartitionCount(definition);
   }

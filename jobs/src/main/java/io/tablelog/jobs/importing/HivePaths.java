@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads partition values from directory names of the form {@code column=value}. */
-final class HivePaths {
+public final class HivePaths {
   private static final String NULL_TEXT = "__HIVE_DEFAULT_PARTITION__";
 
   private HivePaths() {}
@@ -65,6 +65,18 @@ final class HivePaths {
     return texts;
   }
 
+  /** Returns whether {@code directoryName} assigns a value other than null to {@code field}. */
+  public static boolean hasPartitionValue(String directoryName, Field field) {
+    String[] parts = directoryName.split("=", 2);
+    return parts.length == 2
+        && decodeText(parts[0]).equalsIgnoreCase(field.name())
+        && !isNullText(field.type(), parts[1]);
+  }
+
+  private static boolean isNullText(Type type, String text) {
+    return text.equals(NULL_TEXT) || (type != PrimitiveType.STRING && text.equals("NULL"));
+  }
+
   /** Decodes %XX. Unlike in a form, a plus sign or another percent sign stands for itself. */
   private static String decodeText(String text) {
     String escaped = text.replace("+", "%2B").replaceAll("%(?!\\p{XDigit}{2})", "%25");
@@ -80,7 +92,7 @@ final class HivePaths {
   /** Reads a timestamp without an offset in {@code timeZone}, and refuses it if that is null. */
   static @Nullable Value parseValue(Field field, String text, @Nullable ZoneId timeZone) {
     Type type = field.type();
-    if (text.equals(NULL_TEXT) || (type != PrimitiveType.STRING && text.equals("NULL"))) {
+    if (isNullText(type, text)) {
       return null;
     }
     Object timestamp = type == PrimitiveType.TIMESTAMP ? applyTimeZone(text, timeZone) : null;

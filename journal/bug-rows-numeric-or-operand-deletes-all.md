@@ -1,0 +1,8 @@
+# `id = 1 OR 2` deleted every row
+
+- **Found by:** A model tester.
+- **Symptom:** That condition was accepted, although `2` alone is refused.
+- **Cause:** DuckDB casts the operands of `AND` and `OR` to booleans, and only the type of the whole condition was checked.
+- **Fix:** A row change refuses a number or string literal after `AND` or `OR`. A numeric column is still accepted there, because `id > 5 AND is_active` is right for a flag of 0 or 1. So is the generated prefix `1 AND`.
+- **Cost:** `x AND 1` must be written as `x AND true`.
+- **Test:** `ImplicitCastTest.refusesConstantOperandThatIsNotBoolean`
