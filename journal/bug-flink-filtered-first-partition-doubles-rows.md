@@ -1,9 +1,14 @@
 # flink-filtered-first-partition-doubles-rows
 
 - **Found by:** A model tester.
-- **Symptom:** **Open.** The rerun of an unchanged `UNION ALL` writes the rows of `datagen` or `VALUES` again, once the filter of the other branch matches a `filesystem` partition.
-- **Cause:** Flink prunes the empty branch, so the first job has one source. Only a job with several sources records each of them alone, and `VALUES` never is.
-- **Failed attempt:** A single source was recorded too, with the hash of all operators as its `PartitionRange`. That refused the rerun with `datagen`, but not with `VALUES`, which unrelated statements share.
-  It also gave each such job a `register job` commit and a third open lease, probably that commit's. Two tests of `LeaseTest` failed, one of them after waiting 300 s for the leases to close.
-  `RecoveryTest.writesEachRowOnceThroughFailures` failed on the extra commit. Releasing that lease has not been tried.
-- **Test:** `SqlTest.refusesARerunThatGainsASecondSource` is expected to fail.
+- **Symptom:** The rerun of an unchanged `UNION ALL` wrote the rows of `datagen` or `VALUES` again, once the filter of the other branch matched a `filesystem` partition, or no longer did.
+- **Cause:** Flink prunes the empty branch, so one job has a single source. Only a job with several sources recorded each of them alone, and `VALUES` never was.
+- **Failed attempt:** A single source was recorded with a `register job` commit. That missed `VALUES`, added a commit to every such job, and exposed `flink-empty-commit-keeps-lease`.
+- **Fix:** The writer id of a job with one source starts with that source's hash, so it needs no commit. A job with several sources lists the ids with its sources' prefixes, and one with a single source
+  reads the records of the others. `VALUES` is hashed with the projections that read it, which may hold its rows. Two single-source jobs still differ by their operators, and two jobs
+  with other sources may still share `VALUES`.
+- **Cost:** Up to three listings of writer ids for each such source at a start without state, and one empty commit for `VALUES` beside other sources. A job that reads such a source alone
+  and one that reads it with others each need a `writer-id`.
+- **Limits:** The listing needs servers of this release. A single-source job has no record before its first commit, so a rerun that starts before then does not end it.
+- **Test:** `SqlTest.refusesARerunThatGainsASecondSource`, `refusesARerunThatLosesItsSecondSource` and `acceptsOtherValuesAndOtherSourcesWithTheSameValues`, and
+  `RerunTest.recognizesTheSourceOfAResumedJobAfterItHasGainedAnother`.

@@ -3,7 +3,6 @@ package io.tablelog.flink;
 import static io.tablelog.flink.JobFailures.createPermanentFailure;
 
 import com.google.common.hash.Hashing;
-import io.tablelog.client.Append;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.BatchReusedException;
 import io.tablelog.client.CommitOutcomeUnknownException;
@@ -133,9 +132,8 @@ final class BatchCommitter implements Committer<PendingBatch> {
 
   /** Its own operation keeps any other job from taking a fence for the duplicate of an append. */
   private void commitWriterIdChange(BatchId id) {
-    try (Append append = loadTable().beginAppend()) {
-      append.setOperation("change writer id");
-      append.commitBatch(id);
+    try {
+      DerivedWriter.commitEmptyBatch(loadTable(), id, "change writer id");
     } catch (BatchReusedException e) {
       LOG.debug("Another commit has already made the state before {} outdated", id, e);
     }

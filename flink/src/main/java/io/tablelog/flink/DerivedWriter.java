@@ -1,10 +1,10 @@
 package io.tablelog.flink;
 
-import io.tablelog.client.Append;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.BatchReusedException;
 import io.tablelog.client.CommittedBatch;
 import io.tablelog.client.Table;
+import io.tablelog.client.Transaction;
 import io.tablelog.flink.JobFingerprints.Fingerprint;
 import io.tablelog.flink.JobFingerprints.Input;
 import java.util.HashSet;
@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 /** The writer id that a job's fingerprint gives to each of its starts without state. */
 record DerivedWriter(Table table, SinkSettings settings, Fingerprint fingerprint) {
   private static final String PREFIX = "flink-";
+  static final String ALIASES_SUFFIX = "-aliases";
   private static final String SAME_JOB = "The same job";
   private static final String RESTART_SOURCE_PREFIX = "flink-restart-";
 
@@ -49,11 +50,15 @@ record DerivedWriter(Table table, SinkSettings settings, Fingerprint fingerprint
     long batchNumber = last == null ? 0 : last.batch().batchNumber() + 1;
     // A failover does not repeat the checks, because other writers may have added rows since.
     if (last == null || !last.batch().sourceId().equals(sourceId)) {
+      List<String> relatedIds = listRelatedWriterIds();
       List<CommittedBatch> formerRuns =
           Stream.concat(
                   Stream.ofNullable(last),
                   fingerprint.inputs().stream()
-                      .flatMap(input -> selectOtherWriterIds(input, listAliases(input)))
+                      .flatMap(
+                          input ->
+                              selectOtherWriterIds(
+                                  input, listAliases(formatAliasWriterId(input)), relatedIds))
                       .distinct()
                       .flatMap(id -> table.findLastBatch(id).stream()))
               .toList();
@@ -69,7 +74,7 @@ record DerivedWriter(Table table, SinkSettings settings, Fingerprint fingerprint
             input,
             writerId,
             aliases ->
-                selectOtherWriterIds(input, aliases)
+                selectOtherWriterIds(input, aliases, relatedIds)
                     .filter(id -> !endedIds.contains(id))
                     .forEach(
                         id -> {
@@ -84,10 +89,25 @@ record DerivedWriter(Table table, SinkSettings settings, Fingerprint fingerprint
     return new SinkState(settings.tableId(), runId, BatchId.of(writerId, batchNumber), List.of());
   }
 
-  private Stream<String> selectOtherWriterIds(Input input, List<Alias> aliases) {
-    return aliases.stream()
-        .filter(alias -> alias.partitions().overlapsRange(input.partitions()))
-        .map(Alias::writerId)
+  /** Returns the writer ids that {@link Fingerprint#relatedPrefixes} select, or their aliases. */
+  private List<String> listRelatedWriterIds() {
+    return fingerprint.relatedPrefixes().stream()
+        .flatMap(prefix -> table.listWriterIds(PREFIX + prefix).stream())
+        .flatMap(
+            id ->
+                id.endsWith(ALIASES_SUFFIX)
+                    ? listAliases(id).stream().map(Alias::writerId)
+                    : Stream.of(id))
+        .toList();
+  }
+
+  private Stream<String> selectOtherWriterIds(
+      Input input, List<Alias> aliases, List<String> relatedIds) {
+    return Stream.concat(
+            aliases.stream()
+                .filter(alias -> alias.partitions().overlapsRange(input.partitions()))
+                .map(Alias::writerId),
+            relatedIds.stream())
         .filter(id -> !id.equals(getWriterId()));
   }
 
@@ -108,12 +128,14 @@ record DerivedWriter(Table table, SinkSettings settings, Fingerprint fingerprint
   private void addAlias(Input input, String writerId, Consumer<List<Alias>> checkAliases) {
     Alias alias = new Alias(input.partitions(), writerId);
     while (true) {
-      List<Alias> aliases = listAliases(input);
+      List<Alias> aliases = listAliases(formatAliasWriterId(input));
       try {
         checkAliases.accept(aliases);
         if (!writerId.equals(PREFIX + input.hash()) && !aliases.contains(alias)) {
           commitEmptyBatch(
-              table, createAliasId(input, aliases.size()).withSourceId(alias.formatSourceId()));
+              table,
+              BatchId.of(formatAliasWriterId(input), aliases.size())
+                  .withSourceId(alias.formatSourceId()));
         }
         return;
       } catch (BatchReusedException ignored) {
@@ -122,22 +144,27 @@ record DerivedWriter(Table table, SinkSettings settings, Fingerprint fingerprint
     }
   }
 
-  private static BatchId createAliasId(Input input, int index) {
-    return BatchId.of(PREFIX + input.hash() + "-aliases", index);
+  private static String formatAliasWriterId(Input input) {
+    return PREFIX + input.hash() + ALIASES_SUFFIX;
   }
 
-  private List<Alias> listAliases(Input input) {
+  private List<Alias> listAliases(String aliasWriterId) {
     return Stream.iterate(0, index -> index + 1)
-        .map(index -> table.findBatch(createAliasId(input, index)))
+        .map(index -> table.findBatch(BatchId.of(aliasWriterId, index)))
         .takeWhile(Optional::isPresent)
         .map(alias -> Alias.parseSourceId(alias.orElseThrow().batch().sourceId()))
         .toList();
   }
 
   static void commitEmptyBatch(Table table, BatchId id) {
-    try (Append append = table.beginAppend()) {
-      append.setOperation("register job");
-      append.commitBatch(id);
+    commitEmptyBatch(table, id, "register job");
+  }
+
+  /** The lease of a transaction ends with it. That of an append stays open with the catalog. */
+  static void commitEmptyBatch(Table table, BatchId id, String operation) {
+    try (Transaction transaction = table.beginTransaction()) {
+      transaction.setOperation(operation);
+      transaction.commitBatch(id);
     }
   }
 

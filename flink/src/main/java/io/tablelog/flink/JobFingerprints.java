@@ -2,6 +2,7 @@ package io.tablelog.flink;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
 import java.io.IOException;
@@ -59,17 +60,34 @@ final class JobFingerprints {
   /** One directory can have several schemes, such as s3 and s3a, or none. */
   private static final Pattern SCHEME = Pattern.compile("^[\\w+.-]+:(//)?");
 
-  /** The sources of SQL's VALUES and of an empty table, which unrelated jobs have in common. */
+  /** The source of a SQL table without partitions, which unrelated jobs have in common. */
   private static final Pattern PLACEHOLDER_CLASS =
-      Pattern.compile("org\\.apache\\.flink\\..*\\.(ValuesInputFormat|CollectionInputFormat)");
+      Pattern.compile("org\\.apache\\.flink\\..*\\.CollectionInputFormat");
+
+  private static final Pattern VALUES_CLASS =
+      Pattern.compile("org\\.apache\\.flink\\..*\\.ValuesInputFormat");
+
+  /** Follows a source's hash in the hash of a job that has one {@link Input}. */
+  private static final String SINGLE_INPUT_INFIX = "-only-";
+
+  /** Follows the hash of VALUES in an input of a job that has other inputs. */
+  private static final String SHARED_VALUES_INFIX = "-with-";
 
   private JobFingerprints() {}
 
   /** The hash of a sink's uid with a path, a topic or serialized operators. */
   record Input(String hash, PartitionRange partitions) implements Serializable {}
 
-  /** {@code hash} covers all {@code inputs}. For serialized operators alone, it is their hash. */
-  record Fingerprint(String hash, List<Input> inputs) implements Serializable {}
+  /**
+   * Identifies what a job reads.
+   *
+   * @param hash covers all {@code inputs}. For serialized operators alone, it is their input's hash
+   * @param relatedPrefixes select the records of jobs that share a source with this one, but no
+   *     input. Flink prunes the sources without partitions, so two runs of one statement can differ
+   *     in that way
+   */
+  record Fingerprint(String hash, List<Input> inputs, List<String> relatedPrefixes)
+      implements Serializable {}
 
   /**
    * {@code writer} is the sink's writer operator in the job of {@code stream}. Returns nothing if a
@@ -79,9 +97,11 @@ final class JobFingerprints {
     Map<String, List<String>> partitionsByName = new TreeMap<>();
     List<String> logicHashes = new ArrayList<>();
     Set<String> unknownSourceHashes = new TreeSet<>();
+    Set<String> valuesHashes = new TreeSet<>();
     int sourceCount = 0;
     boolean hasUnknownSource = false;
-    for (Transformation<?> node : writer.getInputs().get(0).getTransitivePredecessors()) {
+    List<Transformation<?>> nodes = writer.getInputs().get(0).getTransitivePredecessors();
+    for (Transformation<?> node : nodes) {
       // Whether the SQL sink adds an exchange depends on the parallelism.
       if (node instanceof PartitionTransformation) {
         continue;
@@ -115,8 +135,10 @@ final class JobFingerprints {
         hasUnknownSource = true;
         String hash = logic.getHash();
         logicHashes.add(hash);
-        if (!logic.hasPlaceholderClass) {
-          unknownSourceHashes.add(hash);
+        if (logic.hasValuesClass) {
+          valuesHashes.add(hashValues(writer.getUid(), hash, hashProjections(node, nodes)));
+        } else if (!logic.hasPlaceholderClass) {
+          unknownSourceHashes.add(hashValues(writer.getUid(), hash));
         }
       }
     }
@@ -125,20 +147,56 @@ final class JobFingerprints {
         (name, partitions) ->
             inputs.add(
                 new Input(hashValues(writer.getUid(), name), PartitionRange.of(partitions))));
-    if (hasUnknownSource) {
-      var parameters = new TreeMap<>(stream.getExecutionConfig().getGlobalJobParameters().toMap());
-      String hash = hashValues(writer.getUid(), partitionsByName.keySet(), logicHashes, parameters);
-      inputs.add(new Input(hash, PartitionRange.ALL));
+    if (!hasUnknownSource) {
+      return Optional.of(new Fingerprint(hashInputs(inputs), inputs, List.of()));
     }
-    if (sourceCount > 1) {
-      // The hash of all operators changes with any one source.
-      unknownSourceHashes.forEach(
-          hash -> inputs.add(new Input(hashValues(writer.getUid(), hash), PartitionRange.ALL)));
+    var parameters = new TreeMap<>(stream.getExecutionConfig().getGlobalJobParameters().toMap());
+    String jobHash =
+        hashValues(writer.getUid(), partitionsByName.keySet(), logicHashes, parameters);
+    List<String> sourceHashes = List.copyOf(Sets.union(unknownSourceHashes, valuesHashes));
+    if (inputs.isEmpty() && (sourceCount == 1 || unknownSourceHashes.isEmpty())) {
+      return Optional.of(createSingleInputFingerprint(jobHash, sourceHashes));
     }
+    inputs.add(new Input(jobHash, PartitionRange.ALL));
+    // The hash of all operators changes with any one source.
+    unknownSourceHashes.forEach(hash -> inputs.add(new Input(hash, PartitionRange.ALL)));
+    // With jobHash, jobs that join different sources with equal VALUES have no common input.
+    valuesHashes.forEach(
+        hash -> inputs.add(new Input(hash + SHARED_VALUES_INFIX + jobHash, PartitionRange.ALL)));
     return Optional.of(
         new Fingerprint(
-            hasUnknownSource && inputs.size() == 1 ? inputs.get(0).hash() : hashInputs(inputs),
-            inputs));
+            hashInputs(inputs),
+            inputs,
+            sourceHashes.stream().map(hash -> hash + SINGLE_INPUT_INFIX).toList()));
+  }
+
+  /**
+   * The hash starts with that of a source, so the job's writer id records that source without an
+   * empty commit. Two such jobs differ if their operators do.
+   */
+  private static Fingerprint createSingleInputFingerprint(
+      String jobHash, List<String> sourceHashes) {
+    String hash =
+        sourceHashes.isEmpty() ? jobHash : sourceHashes.get(0) + SINGLE_INPUT_INFIX + jobHash;
+    // A stored writer id may lack the source's hash.
+    List<String> relatedPrefixes = new ArrayList<>(List.of(jobHash));
+    for (String sourceHash : sourceHashes) {
+      relatedPrefixes.add(sourceHash + DerivedWriter.ALIASES_SUFFIX);
+      relatedPrefixes.add(sourceHash + SHARED_VALUES_INFIX);
+    }
+    return new Fingerprint(hash, List.of(new Input(hash, PartitionRange.ALL)), relatedPrefixes);
+  }
+
+  /** Flink may plan VALUES as one constant row, with a generated projection for each real row. */
+  private static List<String> hashProjections(
+      Transformation<?> source, List<Transformation<?>> nodes) {
+    return nodes.stream()
+        .filter(node -> node.getInputs().contains(source))
+        .map(JobFingerprints::getLogic)
+        .filter(logic -> logic.getClass().getSimpleName().equals("CodeGenOperatorFactory"))
+        .map(logic -> serializeObject(logic).getHash())
+        .sorted()
+        .toList();
   }
 
   private static String hashInputs(List<Input> inputs) {
@@ -196,6 +254,7 @@ final class JobFingerprints {
     private final List<Object> subscribers = new ArrayList<>();
     private boolean hasLiveInputClass;
     private boolean hasPlaceholderClass;
+    private boolean hasValuesClass;
 
     StableObjectOutput(HashingOutputStream hasher) throws IOException {
       super(hasher);
@@ -219,6 +278,7 @@ final class JobFingerprints {
       String className = value.getClass().getName();
       hasLiveInputClass |= LIVE_INPUT_CLASS.matcher(className).matches();
       hasPlaceholderClass |= PLACEHOLDER_CLASS.matcher(className).matches();
+      hasValuesClass |= VALUES_CLASS.matcher(className).matches();
       if (value instanceof Path[] inputPaths) {
         paths.addAll(List.of(inputPaths));
       } else if (KAFKA_SUBSCRIBER_CLASS.matcher(className).matches()) {

@@ -222,6 +222,18 @@ class RerunTest extends SequenceJobFixture {
         .hasStackTraceContaining("The same job has written");
   }
 
+  @Test
+  void keepsNoLeaseOfTheCommitThatRegistersAJob() {
+    var input = new JobFingerprints.Input("input", PartitionRange.ALL);
+    var fingerprint = new JobFingerprints.Fingerprint("job", List.of(input), List.of());
+
+    new DerivedWriter(table, createSink().loadSettings(), fingerprint)
+        .startWithoutState(new RunId("run"));
+
+    assertThat(table.getSnapshot().getVersion()).isEqualTo(2);
+    assertThat(table.getLeases()).isEmpty();
+  }
+
   private String stopJob(JobClient job) throws Exception {
     return job.stopWithSavepoint(false, directory.toUri().toString(), SavepointFormatType.CANONICAL)
         .get();
@@ -326,6 +338,19 @@ class RerunTest extends SequenceJobFixture {
   }
 
   @Test
+  void recognizesTheSourceOfAResumedJobAfterItHasGainedAnother() throws Exception {
+    DataStream<Long> ids = createEnvironment(Map.of()).fromSequence(10, 11);
+    var fingerprint =
+        JobFingerprints.computeFingerprint(ids, ids.map(id -> id).uid("sink").getTransformation());
+    new DerivedWriter(table, createSink().loadSettings(), fingerprint.orElseThrow())
+        .recordAliases("restored");
+    runWithCheckpoints(createSink().setWriterId("restored"), 0, 2);
+
+    assertThatThrownBy(() -> loadSequenceWith(new DirectorySource(new Path("/s/d=1"))))
+        .hasStackTraceContaining("as writerId=restored");
+  }
+
+  @Test
   void endsAnOverlappingJobThatHasNotCommitted() throws Exception {
     SinkSettings settings = createSink().loadSettings();
     DataStream<Long> ids =
@@ -376,7 +401,7 @@ class RerunTest extends SequenceJobFixture {
         new DerivedWriter(
             table,
             createSink().loadSettings(),
-            new JobFingerprints.Fingerprint("derived", List.of()));
+            new JobFingerprints.Fingerprint("derived", List.of(), List.of()));
     SinkState expected = writer.startWithoutState(new RunId("reload"));
     runWithCheckpoints(createSink(), 0, 2);
 

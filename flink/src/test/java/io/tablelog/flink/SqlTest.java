@@ -398,31 +398,67 @@ class SqlTest extends FlinkFixture {
         .hasStackTraceContaining("The same job has written");
   }
 
-  /** Flink prunes a branch whose filter is FALSE, like one whose filter matches no partition. */
-  private void insertUnion(String firstSource, boolean hasSecondBranch) throws Exception {
+  private void insertWithCheckpoints(String query) throws Exception {
     tables = StreamTableEnvironment.create(createEnvironment(SequenceJob.FREQUENT_CHECKPOINTS));
     declareTable("(id BIGINT)", "");
     String definition =
         "CREATE TABLE %s (id BIGINT) WITH ('connector' = 'datagen', 'fields.id.kind' = 'sequence', 'fields.id.start' = '%d', 'fields.id.end' = '%d')";
     tables.executeSql(definition.formatted("first_ids", 0, 1));
     tables.executeSql(definition.formatted("second_ids", 2, 3));
-    tables
-        .executeSql(
-            "INSERT INTO t SELECT id FROM %s UNION ALL SELECT id FROM second_ids WHERE %b"
-                .formatted(firstSource, hasSecondBranch))
-        .await();
+    tables.executeSql("INSERT INTO t " + query).await();
+  }
+
+  /** Flink prunes a branch whose filter is FALSE, like one whose filter matches no partition. */
+  private void insertUnion(String firstSource, boolean hasSecondBranch) throws Exception {
+    insertWithCheckpoints(
+        "SELECT id FROM %s UNION ALL SELECT id FROM second_ids WHERE %b"
+            .formatted(firstSource, hasSecondBranch));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "first_ids",
+        "(VALUES (0), (1)) AS v(id)",
+        "(VALUES (CAST(0 AS BIGINT)), (1)) AS v(id)"
+      })
+  void refusesARerunThatGainsASecondSource(String firstSource) throws Exception {
+    insertUnion(firstSource, false);
+
+    assertThatThrownBy(() -> insertUnion(firstSource, true))
+        .hasStackTraceContaining("The same job has written");
+    assertIdsBelow(2);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"first_ids", "(VALUES (0), (1)) AS v(id)"})
-  void refusesARerunThatGainsASecondSource(String firstSource) throws Exception {
-    insertUnion(firstSource, false);
+  void refusesARerunThatLosesItsSecondSource(String firstSource) throws Exception {
+    insertUnion(firstSource, true);
 
-    KnownBugs.expectFailure(
-        "flink-filtered-first-partition-doubles-rows",
-        () ->
-            assertThatThrownBy(() -> insertUnion(firstSource, true))
-                .hasStackTraceContaining("The same job has written"));
+    assertThatThrownBy(() -> insertUnion(firstSource, false))
+        .hasStackTraceContaining("The same job has written");
+    assertIdsBelow(4);
+  }
+
+  @Test
+  void acceptsARerunWithASecondSourceAfterARestore() throws Exception {
+    insertUnion("first_ids", false);
+    catalog.loadTable("t").restoreVersion(1);
+
+    insertUnion("first_ids", true);
+
+    assertIdsBelow(4);
+  }
+
+  @Test
+  void acceptsOtherValuesAndOtherSourcesWithTheSameValues() throws Exception {
+    insertWithCheckpoints("VALUES (CAST(4 AS BIGINT))");
+    insertWithCheckpoints("SELECT id FROM first_ids UNION ALL VALUES (CAST(9 AS BIGINT))");
+    insertWithCheckpoints("SELECT id FROM second_ids UNION ALL VALUES (CAST(9 AS BIGINT))");
+    insertWithCheckpoints("VALUES (CAST(5 AS BIGINT))");
+
+    assertThat(queryTable("t", "id"))
+        .containsExactlyInAnyOrder("0", "1", "2", "3", "4", "5", "9", "9");
   }
 
   @Test
