@@ -7,9 +7,11 @@ import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
+import java.io.ObjectStreamClass;
 import java.io.OutputStream;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,7 +23,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.core.fs.Path;
 import org.apache.flink.streaming.api.datastream.DataStream;
@@ -46,10 +47,13 @@ final class JobFingerprints {
   /** Kafka's source has a random client id unless it has a consumer group. */
   private static final Pattern RANDOM_CLIENT_ID = Pattern.compile("KafkaSource--?\\d+");
 
-  /** A source with an object of these classes reads only what arrives after its start. */
-  private static final Pattern LIVE_INPUT_CLASS =
-      Pattern.compile(
-          "org\\.apache\\.flink\\..*\\.(LatestOffsetsInitializer|SocketTextStreamFunction)");
+  private static final Pattern SOCKET_SOURCE_CLASS =
+      Pattern.compile("org\\.apache\\.flink\\..*\\.SocketTextStreamFunction");
+
+  private static final String STARTING_OFFSETS_FIELD = "startingOffsetsInitializer";
+
+  private static final Pattern LATEST_OFFSETS_CLASS =
+      Pattern.compile("org\\.apache\\.flink\\..*\\.LatestOffsetsInitializer");
 
   private static final Pattern KAFKA_SUBSCRIBER_CLASS =
       Pattern.compile("org\\.apache\\.flink\\.connector\\.kafka\\..*Subscriber");
@@ -107,12 +111,11 @@ final class JobFingerprints {
         continue;
       }
       StableObjectOutput logic = serializeObject(getLogic(node));
-      if (!(node instanceof WithBoundedness source)) {
+      if (!(node instanceof WithBoundedness)) {
         logicHashes.add(logic.getHash());
         continue;
       }
-      // A bounded Kafka source has the same class for the offsets at which it ends.
-      if (logic.hasLiveInputClass && source.getBoundedness() != Boundedness.BOUNDED) {
+      if (logic.readsOnlyNewInput) {
         return Optional.empty();
       }
       sourceCount++;
@@ -246,13 +249,32 @@ final class JobFingerprints {
     return node.getClass().getName();
   }
 
+  /** A Kafka source may have the same class for the offsets at which it stops. */
+  private static boolean startsAtLatestOffsets(Object value) {
+    for (Class<?> type = value.getClass(); type != null; type = type.getSuperclass()) {
+      ObjectStreamClass form = ObjectStreamClass.lookup(type);
+      if (form != null && form.getField(STARTING_OFFSETS_FIELD) != null) {
+        try {
+          Field field = type.getDeclaredField(STARTING_OFFSETS_FIELD);
+          field.setAccessible(true);
+          Object offsets = field.get(value);
+          return offsets != null
+              && LATEST_OFFSETS_CLASS.matcher(offsets.getClass().getName()).matches();
+        } catch (ReflectiveOperationException e) {
+          throw new IllegalStateException("Cannot read the starting offsets of " + type, e);
+        }
+      }
+    }
+    return false;
+  }
+
   /** Omits random ids, and the sink's own operator, which changes with the table's definition. */
   private static final class StableObjectOutput extends ObjectOutputStream {
     private final HashingOutputStream hasher;
     private final Map<String, String> strings = new HashMap<>();
     private final List<Path> paths = new ArrayList<>();
     private final List<Object> subscribers = new ArrayList<>();
-    private boolean hasLiveInputClass;
+    private boolean readsOnlyNewInput;
     private boolean hasPlaceholderClass;
     private boolean hasValuesClass;
 
@@ -276,7 +298,8 @@ final class JobFingerprints {
             : strings.computeIfAbsent(text, first -> first);
       }
       String className = value.getClass().getName();
-      hasLiveInputClass |= LIVE_INPUT_CLASS.matcher(className).matches();
+      readsOnlyNewInput |=
+          SOCKET_SOURCE_CLASS.matcher(className).matches() || startsAtLatestOffsets(value);
       hasPlaceholderClass |= PLACEHOLDER_CLASS.matcher(className).matches();
       hasValuesClass |= VALUES_CLASS.matcher(className).matches();
       if (value instanceof Path[] inputPaths) {

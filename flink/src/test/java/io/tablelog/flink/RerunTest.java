@@ -9,6 +9,7 @@ import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.testing.KnownBugs;
+import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -18,9 +19,11 @@ import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.functions.RichMapFunction;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.connector.source.lib.NumberSequenceSource;
 import org.apache.flink.api.connector.source.util.ratelimit.RateLimiterStrategy;
 import org.apache.flink.connector.datagen.source.DataGeneratorSource;
+import org.apache.flink.connector.kafka.LatestOffsetsInitializer;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.core.fs.Path;
@@ -31,6 +34,7 @@ import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.apache.flink.types.Row;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job reads its input again, and has no state of the attempt that committed it. */
@@ -176,6 +180,41 @@ class RerunTest extends SequenceJobFixture {
     DataStream<String> lines = environment.socketTextStream("127.0.0.1", 1).map(String::strip);
 
     assertThat(JobFingerprints.computeFingerprint(lines, lines.getTransformation())).isEmpty();
+  }
+
+  /** Has its offsets in the same fields as a KafkaSource that stops at the latest offsets. */
+  @SuppressWarnings("UnusedVariable") // They are serialized.
+  private static final class OffsetSource extends NumberSequenceSource {
+    private static final long serialVersionUID = 1;
+    private final Serializable startingOffsetsInitializer;
+    private final Serializable stoppingOffsetsInitializer = new LatestOffsetsInitializer();
+    private final Boundedness boundedness;
+
+    OffsetSource(Serializable startingOffsetsInitializer, Boundedness boundedness) {
+      super(0, 1);
+      this.startingOffsetsInitializer = startingOffsetsInitializer;
+      this.boundedness = boundedness;
+    }
+
+    @Override
+    public Boundedness getBoundedness() {
+      return boundedness;
+    }
+  }
+
+  private static boolean hasFingerprint(OffsetSource source) {
+    DataStream<Long> ids =
+        createEnvironment(Map.of()).fromSource(source, WatermarkStrategy.noWatermarks(), "ids");
+    return JobFingerprints.computeFingerprint(ids, ids.map(id -> id).getTransformation())
+        .isPresent();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Boundedness.class)
+  void derivesAWriterIdUnlessASourceStartsAtTheLatestOffsets(Boundedness boundedness) {
+    assertThat(hasFingerprint(new OffsetSource("earliest", boundedness))).isTrue();
+    assertThat(hasFingerprint(new OffsetSource(new LatestOffsetsInitializer(), boundedness)))
+        .isFalse();
   }
 
   @Test
