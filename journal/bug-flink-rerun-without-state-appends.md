@@ -9,6 +9,10 @@
 - **Remains:** A changed job on another connector counts as a new one. Such a source does not show which fields name its input, and comparing the source alone would refuse a second
   `INSERT ... VALUES`, whose row is in an operator, and the jobs of the connector fault test, which tag one source with their names.
   A job that commits once appends in each run, as Spark's `INSERT` does. Nothing tells its rerun from a second, equal statement.
+  A job with a socket or with Kafka from its latest offsets reads its other sources again. They may be the side input of a join, which each start has to read.
+- **Failed attempts:** A build compared every source alone, and gave fingerprints to jobs without checkpoints. It refused the changed job, but also a job that maps the same generator to other ids
+  (`RerunTest.refusesAStartWithoutStateUntilARestoreHasUndoneEveryBatch`). Both differ from the first job only in one captured constant, so no comparison of jobs can separate them.
+  It also refused a second, equal `INSERT` (`SqlTest.appendsEachStatementWithoutCheckpoints`), and a failover after the commit.
 - **Cost:** A job with checkpoints needs a new `writer-id` if it is started anew on purpose, or shares a path or topic and its sink's uid with another job.
 - **Test:** `RerunTest.refusesAStartWithoutStateUntilARestoreHasUndoneEveryBatch` and `recognizesAFileSourceAfterItsOperatorsHaveChanged`, and
   `StateVersionOneTest.refusesAStartWithoutStateUntilTheJobHasResumed`. `RerunTest.refusesTheRerunOfAChangedJobThatReadsNeitherFilesNorKafka` is expected to fail.

@@ -4,7 +4,9 @@
 - **Symptom:** **Open.** The serialized job graph has `s3.secret-key` and the values of `setEnvironment`.
 - **Cause:** Flink stores the job's whole configuration in the graph: on 2.3.0, a job with only a discarding sink had the key too. The sink's settings hold a second copy.
   The graph is also the only way from a program to its tasks for the values of `setEnvironment`.
-- **Fix:** None was built. Without the sink's copy, Flink's would remain, and task managers that lack the key in their own `config.yaml` would lose access.
+- **Failed attempt:** While the graph was built, the sink removed the key from its own settings and from the job's configuration. The graph still had the key, and `S3SettingsIT` failed,
+  because its tasks no longer got one.
+- **Fix:** None is possible. High availability restarts a job from its stored graph without the client, so a key that only the client had must be readable from there.
   A token and a key in the process's environment were not in the graph, so the manual recommends that.
 - **Cost:** None.
 - **Test:** `DataStreamTest.storesNoSecretInTheJobGraph`, which is expected to fail.
