@@ -457,7 +457,14 @@ final class TableSession {
                     request.getMinimumVersion());
               }
               catalogVersion.accumulateAndGet(version, Math::max);
-              if (highestVersion.getAndAccumulate(version, Math::max) > version && selectsHead) {
+              // Concurrent plans would invalidate each other forever if every page counted.
+              boolean isDelivered =
+                  page.isLast() || response.getDefinitionVersion() != sent.version();
+              long deliveredVersion =
+                  isDelivered
+                      ? highestVersion.getAndAccumulate(version, Math::max)
+                      : highestVersion.get();
+              if (deliveredVersion > version && selectsHead) {
                 return repeatRead(request, repetitionNumber + 1, context);
               }
               checkIncarnation(response);

@@ -127,6 +127,26 @@ class UnreliableServiceTest extends DirectModeFixture {
   }
 
   @Test
+  void repeatsNoPlanBecauseOfTheUndeliveredFirstPageOfAnother() {
+    String tag = "x".repeat(100);
+    appendFiles(table, tag, 40_000);
+    readFaults.add(UnaryOperator.identity());
+    DelayedRead olderPage = delayNextRead();
+    CompletableFuture<ScanPlan> olderPlan = handle.planScan(hasTag(tag), Duration.ZERO);
+    olderPage.answered().join();
+    appendFiles(table, tag, 1);
+    readFaults.add(UnaryOperator.identity());
+    DelayedRead newerPage = delayNextRead();
+    CompletableFuture<ScanPlan> newerPlan = handle.planScan(hasTag(tag), Duration.ZERO);
+    newerPage.answered().join();
+
+    olderPage.delivery().complete(null);
+    assertThat(olderPlan.join().snapshot().getVersion()).isEqualTo(2);
+    newerPage.delivery().complete(null);
+    assertThat(newerPlan.join().snapshot().getVersion()).isEqualTo(3);
+  }
+
+  @Test
   void delaysNewReadsForAPlanThatFasterOnesKeepInvalidating() {
     DelayedRead firstAttempt = delayNextRead();
     CompletableFuture<ScanPlan> slowPlan = handle.planScan(hasTag("a"), Duration.ZERO);
