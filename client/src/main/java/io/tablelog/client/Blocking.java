@@ -74,7 +74,15 @@ final class Blocking {
 
   /** Waits briefly for leases to close. A lease that stays open only delays cleanup. */
   static void awaitRelease(CompletableFuture<Void> released) {
-    awaitOptionalWork(released, RELEASE_TIMEOUT);
+    // A cancelled job closes its catalog next, which would abort a pending release.
+    boolean wasInterrupted = Thread.interrupted();
+    try {
+      awaitOptionalWork(released, RELEASE_TIMEOUT);
+    } finally {
+      if (wasInterrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
   }
 
   /** Waits until {@code timeout} for work that is safe to abandon. */

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,27 @@ class LeaseOwnershipTest extends DirectModeFixture {
     interruptCall(gatedTable::beginTransaction);
 
     assertLeaseIsReleased();
+  }
+
+  @Test
+  void waitsForAReleaseOnAnInterruptedThread() {
+    CompletableFuture<Void> released =
+        new CompletableFuture<>() {
+          @Override
+          public Void get(long timeout, TimeUnit unit) throws InterruptedException {
+            if (Thread.interrupted()) {
+              throw new InterruptedException();
+            }
+            complete(null);
+            return join();
+          }
+        };
+    Thread.currentThread().interrupt();
+
+    Blocking.awaitRelease(released);
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(released).isDone();
   }
 
   @Test
