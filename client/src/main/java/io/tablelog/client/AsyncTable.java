@@ -401,12 +401,17 @@ public final class AsyncTable {
       BatchId batch,
       String operation,
       DefinitionCheck check) {
+    DefinitionCheck combinedCheck =
+        files.stream().anyMatch(PendingCommit::hasVector)
+            ? DefinitionChecks.combineChecks(
+                List.of(check, DefinitionChecks.requireVectorsAllowed(() -> true)))
+            : check;
     Function<FileSet, CompletableFuture<Committed>> commitSet =
         added -> {
           CommitRequest.Builder request = CommitRequest.newBuilder();
           request.getRecordBuilder().getEntryBuilder().setData(change.setAdded(added));
           return session.sendCommit(
-              session.labelRequest(request, batch, operation), check, preview -> {});
+              session.labelRequest(request, batch, operation), combinedCheck, preview -> {});
         };
     if (files.getEncodedByteCount() <= MAX_INLINE_BYTE_COUNT) {
       return commitSet.apply(FileSets.createInline(files));

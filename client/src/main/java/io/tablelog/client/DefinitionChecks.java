@@ -4,9 +4,11 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableProperties;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** The definition checks that the client adds by itself. */
@@ -19,6 +21,14 @@ final class DefinitionChecks {
         ? DefinitionCheck.NONE
         : current ->
             checks.stream().flatMap(check -> check.findConflict(current).stream()).findFirst();
+  }
+
+  /** Rejects a definition with {@code deletion-vectors=false} if {@code addsVector} holds. */
+  static DefinitionCheck requireVectorsAllowed(BooleanSupplier addsVector) {
+    return definition ->
+        TableProperties.allowsDeletionVectors(definition) || !addsVector.getAsBoolean()
+            ? Optional.empty()
+            : Optional.of("The table has turned off deletion vectors, which this commit adds");
   }
 
   /** Accepts only a definition that {@code changes} leave as it is. */

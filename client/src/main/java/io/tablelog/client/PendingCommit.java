@@ -16,12 +16,10 @@ import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
-import io.tablelog.core.schema.TableProperties;
 import io.tablelog.core.schema.Utf8Text;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -41,6 +39,9 @@ final class PendingCommit {
   private final FileAllocator allocator;
   private final PendingFiles added;
   private final PendingFiles removed;
+
+  /** The members of {@link #added} that {@link #replaceVector} derived from removed files. */
+  private final FilesByPath vectorReplacements = new FilesByPath();
 
   /** Stays 0 unless the table's format lets staged lists be amended. */
   private long maxUnstagedByteCount;
@@ -138,6 +139,7 @@ final class PendingCommit {
     boolean isNewFile = added.containsPath(file) && !removed.containsPath(file);
     if (!isNewFile) {
       replaceRemovals(List.of(file));
+      vectorReplacements.addFiles(replacement);
     }
     added.removeFiles(replacement);
     added.addFiles(replacement);
@@ -165,6 +167,8 @@ final class PendingCommit {
   synchronized void removeFiles(Collection<DataFile> files) {
     checkModifiable();
     removed.addFiles(files);
+    cancelAdditions(
+        files.stream().filter(file -> vectorReplacements.findFile(file) != null).toList());
     unevaluatedRemovals.addAll(files);
     hasUnnumberedRemoval |= !files.stream().allMatch(DataFile::hasLineage);
   }
@@ -172,6 +176,7 @@ final class PendingCommit {
   synchronized void cancelAdditions(Collection<DataFile> files) {
     checkModifiable();
     added.removeFiles(files);
+    vectorReplacements.removeFiles(files);
   }
 
   synchronized void cancelRemovals(Collection<DataFile> files) {
@@ -200,13 +205,9 @@ final class PendingCommit {
 
   /** Rejects a definition that does not allow the deletion vectors which have been added. */
   synchronized DefinitionCheck createVectorCheck() {
-    if (!hasAddedVectors) {
-      return DefinitionCheck.NONE;
-    }
-    return definition ->
-        TableProperties.allowsDeletionVectors(definition) || !addsFirstVector()
-            ? Optional.empty()
-            : Optional.of("The table has turned off deletion vectors, which this commit adds");
+    return hasAddedVectors
+        ? DefinitionChecks.requireVectorsAllowed(this::addsFirstVector)
+        : DefinitionCheck.NONE;
   }
 
   /** Returns whether a path that has no deletion vector would get one. */
@@ -215,7 +216,7 @@ final class PendingCommit {
         .anyMatch(file -> hasVector(file) && !hasVector(removed.findFile(file)));
   }
 
-  private static boolean hasVector(@Nullable DataFile file) {
+  static boolean hasVector(@Nullable DataFile file) {
     return file != null && file.findDeletionVector().isPresent();
   }
 

@@ -2,6 +2,7 @@ package io.tablelog.client;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
@@ -13,6 +14,7 @@ import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.storage.ObjectStore;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +36,9 @@ public final class TableCreation implements TableWrite {
 
   /** The request without its files. Guarded by the lock of {@link #commit}. */
   private final CommitRequest.Builder request = CommitRequest.newBuilder();
+
+  /** One for each recorded read. Guarded by the lock of {@link #commit}. */
+  private final List<DefinitionCheck> wideningChecks = new ArrayList<>();
 
   TableCreation(AsyncCatalog catalog, TableSession session, HeldLease lease, ReadResponse head) {
     this.catalog = catalog;
@@ -81,7 +86,11 @@ public final class TableCreation implements TableWrite {
     synchronized (commit) {
       commit.checkModifiable();
       snapshot.checkOrigin(session, request.getCreation().getReplacedIncarnation());
-      request.addReadPredicates(snapshot.bindPredicate(predicate).toProto());
+      BoundPredicate bound = snapshot.bindPredicate(predicate);
+      request.addReadPredicates(bound.toProto());
+      wideningChecks.add(
+          DefinitionChecks.rejectWidenedFloats(
+              snapshot.getDefinition().getSchema(), bound.getFieldIds()));
       if (request.getReadVersion() == 0 || snapshot.getVersion() < request.getReadVersion()) {
         request.setReadVersion(snapshot.getVersion());
       }
@@ -120,8 +129,13 @@ public final class TableCreation implements TableWrite {
 
   @Override
   public CompletableFuture<Committed> commitBatchAsync(BatchId batch) {
-    return commit.sendRequest(
-        batch, request::clone, () -> commit.getDefinitionCheck(() -> DefinitionCheck.NONE));
+    return commit.sendRequest(batch, request::clone, this::createCheck);
+  }
+
+  private DefinitionCheck createCheck() {
+    List<DefinitionCheck> checks = new ArrayList<>(wideningChecks);
+    checks.add(commit.getDefinitionCheck(() -> DefinitionCheck.NONE));
+    return DefinitionChecks.combineChecks(checks);
   }
 
   @Override

@@ -34,7 +34,8 @@ public final class Transaction implements TableWrite {
 
   /**
    * Returns the read version. Scans through it are recorded, and fail after {@link
-   * #advanceReadVersion}.
+   * #advanceReadVersion}. Its totals, such as {@link Snapshot#getRowCount}, are not recorded; see
+   * {@link #recordRead}.
    */
   public Snapshot getSnapshot() {
     return transaction.getSnapshot();
@@ -76,7 +77,9 @@ public final class Transaction implements TableWrite {
     transaction.setSchemaChanges(List.of(changes));
   }
 
-  /** Removes files that a scan returned. */
+  /**
+   * Removes files that a scan returned, and supersedes any earlier {@link #replaceVector} for them.
+   */
   public void removeFiles(Collection<DataFile> files) {
     transaction.removeFiles(files);
   }

@@ -340,6 +340,25 @@ class DefinitionCheckTest extends InterceptedFixture {
   }
 
   @Test
+  void commitsNoStoredFileWithAVectorWhileVectorsAreOff() {
+    try (DurableLease lease = table.openLease(Duration.ofHours(1))) {
+      List<DataFile> files = List.of(createFileWithVector(lease.createFileAllocator()));
+      for (String path : files.get(0).listObjectPaths()) {
+        table.getObjectStore().putObject(path, new byte[100]).join();
+      }
+      other.alterTable(setProperty("deletion-vectors", "false"));
+
+      assertThatThrownBy(() -> table.commitFiles(files, BATCH))
+          .isInstanceOf(CommitConflictException.class)
+          .hasMessageContaining("deletion vectors");
+      other.alterTable(setProperty("deletion-vectors", "true"));
+      assertThat(table.commitFiles(files, BATCH)).isEqualTo(new Committed(4, false));
+      table.alterTable(setProperty("deletion-vectors", "false"));
+      assertThat(table.commitFiles(files, BATCH)).isEqualTo(new Committed(4, true));
+    }
+  }
+
+  @Test
   void createsNoTableWithAVectorWhileVectorsAreOff() {
     try (TableCreation creation =
         catalog.beginCreateOrReplace(
@@ -444,6 +463,32 @@ class DefinitionCheckTest extends InterceptedFixture {
       assertThat(write.advanceReadVersion()).hasSize(1);
       assertThat(write.commitWithoutBatchId().version()).isEqualTo(4);
       assertThat(unrelated.commitWithoutBatchId().version()).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void refusesAReplacementThatReadAFloatColumnThatWasWidened() {
+    table.alterTable(addColumn("x", FLOAT));
+    try (TableCreation replacement = catalog.beginCreateOrReplace("tags", DEFINITION);
+        TableCreation unrelated = catalog.beginCreateOrReplace("tags", DEFINITION)) {
+      replacement.recordRead(table.getSnapshot(), Predicates.equal("x", new BigDecimal("0.1")));
+      unrelated.recordRead(table.getSnapshot(), hasTag("b"));
+      other.alterTable(widenColumn("x", DOUBLE));
+
+      assertThatThrownBy(replacement::commitWithoutBatchId)
+          .isInstanceOf(CommitConflictException.class)
+          .hasMessageContaining("'x'");
+      assertThat(unrelated.commitWithoutBatchId().duplicate()).isFalse();
+    }
+  }
+
+  @Test
+  void commitsAReplacementThatReadAnUnchangedFloatColumn() {
+    table.alterTable(addColumn("x", FLOAT));
+    try (TableCreation replacement = catalog.beginCreateOrReplace("tags", DEFINITION)) {
+      replacement.recordRead(table.getSnapshot(), Predicates.equal("x", new BigDecimal("0.1")));
+
+      assertThat(replacement.commitWithoutBatchId().duplicate()).isFalse();
     }
   }
 
