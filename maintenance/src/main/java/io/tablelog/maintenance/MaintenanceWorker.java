@@ -101,8 +101,9 @@ public final class MaintenanceWorker implements AutoCloseable {
 
   /**
    * Erases deleted rows now: rewrites the files that have any and may match {@code filter}, and
-   * erases all that the retention allows. It waits for a retention of up to a minute. The table may
-   * have been dropped, or have turned maintenance off.
+   * erases all that the retention allows. It rewrites all files with deleted rows if another one
+   * may hold an earlier version of a matching row. It waits for a retention of up to a minute. The
+   * table may have been dropped, or have turned maintenance off.
    *
    * @param options selects the retention, as for {@link Catalog#cleanupTable}
    */

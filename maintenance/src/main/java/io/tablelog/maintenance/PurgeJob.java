@@ -93,7 +93,11 @@ final class PurgeJob {
     rewriteFiles(filter);
     DeletedValues values = findDeletedValues();
     Predicate selection = filter;
-    if (!values.imports().locations().isEmpty() && !filter.equals(Predicates.alwaysTrue())) {
+    if (values.hasUnmatchedLiveFiles()) {
+      selection = Predicates.alwaysTrue();
+      rewriteFiles(selection);
+      values = findDeletedValues();
+    } else if (!values.imports().locations().isEmpty() && !filter.equals(Predicates.alwaysTrue())) {
       Predicate affected = matchAffectedPartitions();
       if (!affected.equals(Predicates.alwaysFalse())) {
         selection = Predicates.or(filter, affected);
@@ -102,17 +106,16 @@ final class PurgeJob {
       }
     }
     return retention.compareTo(MAX_AWAITED_RETENTION) > 0
-        ? eraseExpiredValues(values, selection, retention)
+        ? eraseExpiredValues(values, retention)
         : eraseAfterRetention(values, selection, retention);
   }
 
-  private PurgeResult eraseExpiredValues(
-      DeletedValues initialValues, Predicate selection, Duration retention) {
+  private PurgeResult eraseExpiredValues(DeletedValues initialValues, Duration retention) {
     DeletedValues values = initialValues;
     boolean isErased = eraseThrough(values.sequence());
     if (hasRestoredValues()) {
       // The inputs of this rewrite are retained from now on.
-      rewriteFiles(selection);
+      rewriteRestoredFiles();
       values = findDeletedValues();
       isErased = false;
     }
@@ -133,12 +136,22 @@ final class PurgeJob {
       long sequence = readBacklog().erasableSequence();
       Thread.sleep(retention.toMillis());
       boolean isErased = awaitErasure(sequence);
-      boolean isComplete = isErased && round >= MIN_ROUND_COUNT && !hasRestoredValues();
+      boolean isRestored = isErased && hasRestoredValues();
+      boolean isComplete = isErased && round >= MIN_ROUND_COUNT && !isRestored;
       if (isComplete || !isErased || round == MAX_ROUND_COUNT) {
         return createResult(values, isComplete, /* retainedUntil= */ null);
       }
-      rewriteFiles(selection);
+      if (isRestored) {
+        rewriteRestoredFiles();
+      } else {
+        rewriteFiles(selection);
+      }
     }
+  }
+
+  /** A restored file may hold an earlier version of a selected row without matching the filter. */
+  private void rewriteRestoredFiles() {
+    rewriteFiles(Predicates.alwaysTrue());
   }
 
   /**

@@ -54,6 +54,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PurgeTest extends WarehouseTest {
   private static final String SECRET = "SECRET";
   private static final Predicate HAS_SECRET = Predicates.equal("email", SECRET);
+  private static final Predicate IS_CLOSED = Predicates.equal("status", "closed");
   private static final CleanupOptions NO_RETENTION =
       CleanupOptions.DEFAULT.withRetention(Duration.ZERO);
   private static final TableDefinition USERS =
@@ -138,6 +139,99 @@ class PurgeTest extends WarehouseTest {
 
     assertThat(purgeUsers(HAS_SECRET, CleanupOptions.DEFAULT).complete()).isTrue();
     assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void erasesEarlierRowVersionsThatTheFilterDoesNotMatch(boolean isRedacted) throws Exception {
+    appendActiveUsers();
+    updateStatus(0, "blocked");
+    compactFiles(Predicates.equal("status", "blocked"));
+    closeAndDeleteUser();
+    if (isRedacted) {
+      assertThat(purgeUsers(Predicates.equal("id", -1), NO_RETENTION).rewrittenFileCount())
+          .isZero();
+      assertThat(listKeysWithSecret()).anyMatch(key -> key.endsWith(".parquet"));
+    }
+
+    assertThat(purgeUsers(IS_CLOSED, NO_RETENTION).complete()).isTrue();
+
+    assertThat(listKeysWithSecret()).isEmpty();
+    assertThat(users.getSnapshot().getRowCount()).isEqualTo(199);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void isIncompleteWhileAnEarlierRowVersionIsRetained(boolean isCompacted) throws Exception {
+    appendActiveUsers();
+    closeAndDeleteUser();
+    clockOffset = Duration.ofDays(8);
+    if (isCompacted) {
+      compactAllFiles();
+    }
+
+    PurgeResult first = purgeUsers(IS_CLOSED, CleanupOptions.DEFAULT);
+
+    assertThat(first.complete()).isFalse();
+    assertThat(purgeUsers(IS_CLOSED, CleanupOptions.DEFAULT).complete()).isFalse();
+    clockOffset = Duration.between(Instant.now(), first.retainedUntil()).plusMinutes(5);
+    assertThat(purgeUsers(IS_CLOSED, CleanupOptions.DEFAULT).complete()).isTrue();
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void rewritesAnEarlierRowVersionThatIsRestoredDuringThePurge() throws Exception {
+    appendActiveUsers();
+    closeAndDeleteUser();
+    long deleteVersion = users.getSnapshot().getVersion();
+    compactAllFiles();
+    runBeforeFirstCleanup(() -> users.restoreVersion(deleteVersion));
+
+    PurgeResult result =
+        purgeUsers(IS_CLOSED, CleanupOptions.DEFAULT.withRetention(Duration.ofDays(8)));
+
+    assertThat(result.rewrittenFileCount()).isEqualTo(1);
+  }
+
+  @Test
+  void rewritesNoFileForAnUpdateOfOtherRows() throws Exception {
+    appendActiveUsers();
+    updateStatus(1, "blocked");
+
+    PurgeResult result = purgeUsers(IS_CLOSED, CleanupOptions.DEFAULT);
+
+    assertThat(result.complete()).isTrue();
+    assertThat(result.rewrittenFileCount()).isZero();
+  }
+
+  @Test
+  void rewritesNoFileForARedactedDeleteOfOtherRows() throws Exception {
+    appendActiveUsers();
+    closeAndDeleteUser();
+    compactAllFiles();
+    engine.deleteRows(users, "id = 1").commitWithoutBatchId();
+    assertThat(purgeUsers(IS_CLOSED, NO_RETENTION).rewrittenFileCount()).isZero();
+
+    PurgeResult result = purgeUsers(IS_CLOSED, CleanupOptions.DEFAULT);
+
+    assertThat(result.complete()).isTrue();
+    assertThat(result.rewrittenFileCount()).isZero();
+  }
+
+  @Test
+  void namesTheImportedFileThatHoldsAnEarlierRowVersion() throws Exception {
+    importUsers();
+    engine
+        .updateRows(users, Map.of("id", "100"), "email = 'SECRET' AND id = 1")
+        .commitWithoutBatchId();
+    engine.deleteRows(users, "id = 100").commitWithoutBatchId();
+
+    assertThat(purgeUsers(Predicates.equal("id", 100), NO_RETENTION).delays())
+        .singleElement()
+        .extracting(ErasureDelay::message)
+        .asString()
+        .contains("email=SECRET/rows.parquet")
+        .doesNotContain("email=other");
   }
 
   @Test
@@ -481,8 +575,40 @@ class PurgeTest extends WarehouseTest {
     return source.getObjectStore().getObject(file.getPhysicalPath()).join().orElseThrow().bytes();
   }
 
+  private void appendActiveUsers() {
+    catalog = openCatalog(Catalog.builder().setObjectStore(store), clock);
+    users =
+        catalog.createTable(
+            "users", TableDefinition.parseText("id int, email string, status string"));
+    engine
+        .appendRows(
+            users,
+            RowSource.ofRows(
+                IntStream.range(0, 200)
+                    .mapToObj(id -> List.of(id, id == 0 ? SECRET : "user", "active"))
+                    .toList()))
+        .commitWithoutBatchId();
+    reopenCatalog();
+  }
+
+  private void updateStatus(int id, String status) {
+    engine
+        .updateRows(users, Map.of("status", "'%s'".formatted(status)), "id = " + id)
+        .commitWithoutBatchId();
+  }
+
+  private void closeAndDeleteUser() {
+    updateStatus(0, "closed");
+    engine.deleteRows(users, "status = 'closed'").commitWithoutBatchId();
+  }
+
   private void compactAllFiles() {
-    CompactionOptions options = CompactionOptions.DEFAULT.withScope(CompactionScope.ALL);
+    compactFiles(Predicates.alwaysTrue());
+  }
+
+  private void compactFiles(Predicate filter) {
+    CompactionOptions options =
+        CompactionOptions.DEFAULT.withScope(CompactionScope.ALL).withFilter(filter);
     assertThat(engine.createCompactor(users, options).runPass().commitCount()).isPositive();
   }
 

@@ -59,6 +59,7 @@ final class DeletedValueSearch {
   private final Set<String> importLocations = new TreeSet<>();
   private DroppedColumns droppedColumns = DroppedColumns.NONE;
   private long sequence;
+  private boolean hasUnmatchedLiveFiles;
 
   DeletedValueSearch(BacklogReader reader, Predicate filter) {
     this.reader = reader;
@@ -92,6 +93,8 @@ final class DeletedValueSearch {
                     .getLeases()
                     .values()
                     .forEach(lease -> addLease(header.getErasure().getErasableSequence(), lease)))
+        .thenCompose(
+            unused -> new RowVersionSearch(reader, filter, this::addRowVersion).visitReferences())
         .thenCompose(unused -> Futures.repeatStep(this::checkLastCandidate))
         .thenCompose(unused -> addImportLocations(header))
         .thenCompose(unused -> describeValues());
@@ -100,7 +103,17 @@ final class DeletedValueSearch {
   /** Returns the result for a log of which every erasable object matches. */
   CompletableFuture<DeletedValues> assumeAllValues() {
     sequence = reader.getErasableSequence();
+    hasUnmatchedLiveFiles = !filter.equals(BoundPredicate.ALWAYS_TRUE);
     return describeValues();
+  }
+
+  private void addRowVersion(RowVersionSearch.FileReference reference) {
+    if (reference.isLive()) {
+      hasUnmatchedLiveFiles = true;
+    } else {
+      sequence = Math.max(sequence, reference.sequence());
+      trackImportedFile(reference.path());
+    }
   }
 
   private CompletableFuture<DeletedValues> describeValues() {
@@ -111,7 +124,8 @@ final class DeletedValueSearch {
                     sequence,
                     time.plus(reader.schedule().retention()).plus(EXPIRY_MARGIN),
                     new RemovedImports(
-                        List.copyOf(importLocations), List.copyOf(removedImportPaths))));
+                        List.copyOf(importLocations), List.copyOf(removedImportPaths)),
+                    hasUnmatchedLiveFiles));
   }
 
   private CompletableFuture<DroppedColumns> findDroppedColumns() {
@@ -306,13 +320,13 @@ final class DeletedValueSearch {
       return completedFuture(null);
     }
     return loadMatches(entry, entry.getData().getRemoved())
-        .thenAccept(
-            removed ->
-                removed.stream()
-                    .map(DataFile::getPhysicalPath)
-                    .filter(
-                        path -> header.getImportLocationsList().stream().anyMatch(path::startsWith))
-                    .forEach(removedImportPaths::add));
+        .thenAccept(removed -> removed.forEach(file -> trackImportedFile(file.getPhysicalPath())));
+  }
+
+  private void trackImportedFile(String path) {
+    if (header.getImportLocationsList().stream().anyMatch(path::startsWith)) {
+      removedImportPaths.add(path);
+    }
   }
 
   /** Adds those of {@code last}, and of the retained incarnations before it. */

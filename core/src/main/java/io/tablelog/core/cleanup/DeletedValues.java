@@ -9,13 +9,17 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Where the deleted rows that match a filter may still be stored, outside the live files.
+ * Where the deleted rows that match a filter, and their earlier versions, may still be stored,
+ * outside the live files.
  *
  * @param sequence no object of the table holds them once erasure has passed this log object
  * @param expiryTime when the retention stops protecting the versions before that object
  * @param imports the imported files that may hold them
+ * @param hasUnmatchedLiveFiles whether a live file that does not match the filter may hold an
+ *     earlier version of such a row behind its deletion vector
  */
-public record DeletedValues(long sequence, Instant expiryTime, RemovedImports imports) {
+public record DeletedValues(
+    long sequence, Instant expiryTime, RemovedImports imports, boolean hasUnmatchedLiveFiles) {
   /** The operation of the compactions that a purge commits. */
   public static final String PURGE_OPERATION = "compact: purge";
 
