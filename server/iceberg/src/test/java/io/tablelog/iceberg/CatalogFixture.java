@@ -70,6 +70,9 @@ abstract class CatalogFixture {
   /** Delays or fails the write of an Iceberg object. */
   volatile Function<String, CompletableFuture<Void>> writeGate = key -> completedFuture(null);
 
+  /** Delays or fails a server's {@link ObjectStore#headObject} request. */
+  volatile Function<String, CompletableFuture<Void>> headGate = key -> completedFuture(null);
+
   private volatile Duration clockOffset = Duration.ZERO;
   private final Scheduler system = SystemScheduler.getInstance();
   final Scheduler scheduler =
@@ -93,6 +96,10 @@ abstract class CatalogFixture {
                 case "createIfAbsent" ->
                     passGate((String) arguments[0])
                         .thenCompose(key -> store.createIfAbsent(key, (byte[]) arguments[1]));
+                case "headObject" ->
+                    headGate
+                        .apply((String) arguments[0])
+                        .thenCompose(unused -> store.headObject((String) arguments[0]));
                 default -> method.invoke(store, arguments);
               });
   final EnginePool engines = new EnginePool(store, scheduler, EngineSettings.createDefault());

@@ -13,13 +13,17 @@ import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
+import io.tablelog.core.state.ExportKeys;
+import io.tablelog.storage.ObjectNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
@@ -61,6 +65,56 @@ final class SnapshotsTest extends CatalogFixture {
     assertThat(planFiles(loaded.newScan())).isEqualTo(listExpectedFiles());
     assertThatThrownBy(() -> startLoad(server, TABLE + ":v4", 2).join())
         .hasMessageContaining("version=4 is not available");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void loadsTheNextHeadIfAVectorExpiresDuringTheLoad(int icebergFormat) {
+    BaseTable loaded = loadWhileVectorExpires(TABLE, icebergFormat);
+
+    assertThat(planFiles(loaded.newScan())).isEqualTo(listExpectedFiles());
+  }
+
+  @Test
+  void reportsTheExpiryOfAVersionWhoseVectorIsDeletedDuringTheLoad() {
+    assertThatThrownBy(() -> loadWhileVectorExpires(TABLE + ":v3", 2))
+        .hasMessageContaining("version=3 is not available");
+  }
+
+  @Test
+  void reportsAMissingVectorOfTheHead() {
+    appendFiles(0, 1, 1);
+    deleteOneRowOfEachFile(Predicates.alwaysTrue());
+    DataFile file = Iterables.getOnlyElement(table.planScan(Predicates.alwaysTrue()).files());
+    table
+        .getObjectStore()
+        .deleteObjects(List.of(file.findDeletionVector().orElseThrow().path()))
+        .join();
+
+    assertThatThrownBy(() -> loadTable(server)).hasCauseInstanceOf(ObjectNotFoundException.class);
+  }
+
+  private BaseTable loadWhileVectorExpires(String name, int icebergFormat) {
+    appendFiles(0, 1, 1);
+    startLoad(server, TABLE, icebergFormat).join();
+    deleteOneRowOfEachFile(Predicates.alwaysTrue());
+    CompletableFuture<Void> conversionStarted = new CompletableFuture<>();
+    CompletableFuture<Void> cleanupFinished = new CompletableFuture<>();
+    headGate =
+        key -> {
+          if (!key.contains(ExportKeys.DELETES_PREFIX)) {
+            return completedFuture(null);
+          }
+          conversionStarted.complete(null);
+          return cleanupFinished;
+        };
+    CompletableFuture<BaseTable> load = startLoad(server, name, icebergFormat);
+    conversionStarted.join();
+    deleteOneRowOfEachFile(Predicates.alwaysTrue());
+    listExportLeases().forEach(lease -> table.releaseLease(lease.id()));
+    assertThat(table.runCleanup(CLEANUP.withErasesNow(true)).oldestRetainedVersion()).isEqualTo(4);
+    cleanupFinished.complete(null);
+    return load.join();
   }
 
   @Test

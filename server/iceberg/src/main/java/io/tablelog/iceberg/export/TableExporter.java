@@ -14,6 +14,7 @@ import io.tablelog.iceberg.metadata.ExportFiles;
 import io.tablelog.iceberg.metadata.LoadResponse;
 import io.tablelog.iceberg.metadata.MetadataEncoder;
 import io.tablelog.iceberg.metadata.SnapshotHistory;
+import io.tablelog.storage.ObjectNotFoundException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -92,6 +93,8 @@ public final class TableExporter {
 
   /**
    * A purge may expire a version that {@code attempt} builds on, while {@code version} is retained.
+   * It also deletes the objects of that version. A first attempt may share the export of an earlier
+   * head, so it is repeated even if no version has expired since {@code head}.
    */
   private <T> CompletableFuture<T> retryAfterExpiry(
       TableState head,
@@ -100,9 +103,12 @@ public final class TableExporter {
       int attemptNumber) {
     return Futures.recoverFailure(
         attempt.apply(head),
-        ServiceException.class,
+        RuntimeException.class,
         failure -> {
-          if (failure.getCode() != ServiceException.Code.VERSION_UNAVAILABLE) {
+          boolean isExpired =
+              failure instanceof ServiceException refusal
+                  && refusal.getCode() == ServiceException.Code.VERSION_UNAVAILABLE;
+          if (!isExpired && !(failure instanceof ObjectNotFoundException)) {
             return CompletableFuture.failedFuture(failure);
           }
           return table
@@ -110,6 +116,12 @@ public final class TableExporter {
               .confirmHead()
               .thenCompose(
                   nextHead -> {
+                    if (!isExpired
+                        && attemptNumber > 1
+                        && nextHead.getHeader().getRetention().getVersion()
+                            == head.getHeader().getRetention().getVersion()) {
+                      throw failure;
+                    }
                     checkRetry(nextHead.getHeader(), version, attemptNumber);
                     return retryAfterExpiry(nextHead, attempt, version, attemptNumber + 1);
                   });
