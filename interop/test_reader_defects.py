@@ -1,5 +1,7 @@
 """Defects of readers. The README lists by name those that the export cannot avoid."""
 
+from datetime import UTC, datetime
+
 import polars
 import pyarrow
 import pytest
@@ -27,6 +29,10 @@ def create_tables(warehouse):
     files = {f"store={value}/0.parquet": {"id": [index]} for index, value in enumerate(partitions)}
     create_table(warehouse, "imported_stores", "id bigint, store int", "store")
     import_files(warehouse, "imported_stores", files)
+    create_table(warehouse, "added_scores", "id bigint", None, {"id": [1]})
+    alter_table(warehouse, "added_scores", "--add-column=score int")
+    files = {"0.parquet": {"valid_to": [datetime(9999, 12, 31, tzinfo=UTC)]}}
+    import_files(warehouse, "validity", files, "--create", use_deprecated_int96_timestamps=True)
 
 
 @mark_known_bug("reports-pyiceberg-widened-column-filters")
@@ -43,6 +49,17 @@ def test_filter_by_an_unselected_imported_partition(warehouse):
 def test_imported_partitions_of_zero_and_null(warehouse):
     rows = warehouse.load_table("imported_stores").scan().to_arrow().sort_by("id")
     assert rows["store"].to_pylist() == [0, 1, None]
+
+
+@mark_known_bug("iceberg-pyiceberg-not-equal-returns-added-nulls")
+def test_inequality_matches_no_null_of_an_added_column(warehouse):
+    assert scan_ids(warehouse, "added_scores", "score != 5") == []
+
+
+@mark_known_bug("iceberg-pyiceberg-overflows-imported-int96")
+def test_imported_int96_beyond_the_nanosecond_range(warehouse):
+    rows = warehouse.load_table("validity").scan().to_arrow()
+    assert rows["valid_to"][0].as_py().year == 9999
 
 
 def test_negative_zero_equals_zero(warehouse, spark):

@@ -1,6 +1,6 @@
 """Tries catalog changes against the wrong answers of readers, in a proxy before a real server.
 
-Usage: try_catalog_changes.py TABLELOG DIRECTORY PORT polars
+Usage: try_catalog_changes.py TABLELOG DIRECTORY PORT polars|pyiceberg
        try_catalog_changes.py TABLELOG DIRECTORY PORT spark ICEBERG_SPARK_RUNTIME EARLIER_TABLELOG
 
 Uses PORT and the next two. EARLIER_TABLELOG must still import two-level lists.
@@ -12,6 +12,7 @@ import subprocess
 import sys
 import time
 import uuid
+from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from threading import Thread
@@ -58,10 +59,10 @@ def run_command(*arguments, program=TABLELOG):
     subprocess.run([program, *map(str, arguments), WAREHOUSE_OPTION], check=True, stdout=subprocess.DEVNULL)
 
 
-def write_parquet(rows):
+def write_parquet(rows, **options):
     path = DIRECTORY / uuid.uuid4().hex / "0.parquet"
     path.parent.mkdir()
-    pyarrow.parquet.write_table(pyarrow.table(rows), path)
+    pyarrow.parquet.write_table(pyarrow.table(rows), path, **options)
     return path
 
 
@@ -202,6 +203,56 @@ def refuse_two_level_lists(metadata):
     rewrite_manifests(metadata, check_footers)
 
 
+def change_value_field(metadata, attributes):
+    for schema in metadata["schemas"]:
+        for field in schema["fields"][1:]:
+            field.update(attributes)
+
+
+def declare_nanoseconds(metadata):
+    change_value_field(metadata, {"type": "timestamptz_ns"})
+
+
+def declare_initial_default(metadata):
+    change_value_field(metadata, {"initial-default": 5})
+
+
+def add_null_counts(metadata):
+    def change_manifests(manifests):
+        for file in list_data_files(manifests):
+            file["value_counts"] = file["null_value_counts"] = [{"key": 2, "value": file["record_count"]}]
+
+    rewrite_manifests(metadata, change_manifests)
+
+
+def try_pyiceberg_reads():
+    def read_values(name, row_filter="true", catalog="iceberg"):
+        return load_table(name, catalog).scan(row_filter).to_arrow()["value"].cast("string").to_pylist()
+
+    rows = {"id": [1], "value": [datetime(9999, 12, 31, tzinfo=UTC)]}
+    path = write_parquet(rows, use_deprecated_int96_timestamps=True, store_schema=False)
+    run_command("import", "prices", path.parent, "--create")
+    reads = {
+        "INT96 in format 2": lambda: read_values("prices"),
+        "INT96 in format 3": lambda: read_values("prices", catalog="iceberg-v3"),
+    }
+    run_attempts([keep_metadata, declare_nanoseconds], reads)
+    run_command("compact", "prices", "--all")
+    run_attempts([keep_metadata], reads)
+
+    run_command("create", "scores", "--schema=id bigint")
+    run_command("append", "scores", write_parquet({"id": [1]}), "--no-batch-id")
+    run_command("alter", "scores", "--add-column=value int")
+    reads = {
+        "all rows": lambda: read_values("scores"),
+        "value != 5": lambda: read_values("scores", "value != 5"),
+        "value != 5, not null": lambda: read_values("scores", "value != 5 and value is not null"),
+    }
+    run_attempts([keep_metadata, add_null_counts, declare_initial_default], reads)
+    run_command("compact", "scores", "--all")
+    run_attempts([keep_metadata], reads)
+
+
 def try_polars_count():
     import polars
 
@@ -315,6 +366,6 @@ server_options = [f"--port={PORT}", f"--http-port={PORT + 1}", "--no-maintenance
 with subprocess.Popen([TABLELOG, "server", WAREHOUSE_OPTION, *server_options]) as table_server:
     try:
         wait_for_server(table_server)
-        {"polars": try_polars_count, "spark": try_java_readers}[sys.argv[4]]()
+        {"polars": try_polars_count, "pyiceberg": try_pyiceberg_reads, "spark": try_java_readers}[sys.argv[4]]()
     finally:
         table_server.terminate()
