@@ -104,6 +104,22 @@ class ForeignFileTest extends WarehouseTest {
     assertImportIsRefused(createInferredTable(), "column 'v'", "1970-01-01T00:00:00.000001001Z");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"note", "code"})
+  void matchesOnlyNullsInPageWithHeaderStatistics(String column) throws Exception {
+    copyFixture("page-statistics");
+    Table table = createInferredTable();
+    importLake(table);
+    String condition = column + " IS NULL AND abs(id) >= 0";
+
+    List<List<Object>> matches = queryRows("SELECT count(id) FROM t WHERE " + condition);
+    engine.deleteRows(table, condition).commitWithoutBatchId();
+
+    assertThat(queryRows("SELECT count(*), count(" + column + ") FROM t"))
+        .containsExactly(List.of(10L, 10L));
+    assertThat(matches).containsExactly(List.of(10L));
+  }
+
   @Test
   void refusesInt96ThatOverflowedInSpark() throws Exception {
     Path path = copyFixture("int96-overflow");

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.schema.DecimalType;
+import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
 import java.math.BigInteger;
@@ -80,13 +81,22 @@ final class FooterStatistics {
         bounds.isEmpty() ? null : bounds.get(1));
   }
 
-  /** Returns whether a row group has bounds that an engine may trust although they are wrong. */
+  /** Returns whether an engine that uses the column's bounds may return wrong rows. */
   boolean hasMisleadingBounds() {
-    return metadata.getRow_groups().stream()
-        .map(this::getChunkStatistics)
-        .anyMatch(
-            statistics ->
-                hasWrongOrder(statistics) || mayMisstateFloatingPointExtremes(statistics));
+    return mayHaveStringPageBounds()
+        || metadata.getRow_groups().stream()
+            .map(this::getChunkStatistics)
+            .anyMatch(
+                statistics ->
+                    hasWrongOrder(statistics) || mayMisstateFloatingPointExtremes(statistics));
+  }
+
+  /**
+   * DuckDB 2.0.0 returns nulls for a page that it skips by such bounds, and IS NULL matches them.
+   */
+  private boolean mayHaveStringPageBounds() {
+    return (type == PrimitiveType.STRING || type == PrimitiveType.BINARY)
+        && writer.mayWritePageHeaderStatistics();
   }
 
   private boolean hasWrongOrder(Statistics statistics) {

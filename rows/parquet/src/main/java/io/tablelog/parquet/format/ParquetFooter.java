@@ -207,8 +207,9 @@ public final class ParquetFooter {
   }
 
   /**
-   * Returns the indexes of the top-level columns whose bounds may not be their extreme values. Old
-   * writers compared strings and decimals as signed bytes, and floating-point bounds omit NaN.
+   * Returns the indexes of the top-level columns whose bounds DuckDB must not use. Old writers
+   * compared strings and decimals as signed bytes, floating-point bounds omit NaN, and DuckDB
+   * misapplies the string bounds in page headers.
    */
   public Set<Integer> findColumnsWithMisleadingBounds() {
     return LeafColumn.listLeaves(metadata.getSchema()).stream()

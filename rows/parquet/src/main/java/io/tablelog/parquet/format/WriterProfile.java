@@ -77,6 +77,11 @@ public final class WriterProfile {
     return NUMERIC_DECIMAL_WRITERS.matcher(createdBy).lookingAt();
   }
 
+  /** Returns whether the headers of data pages may have statistics, which no footer shows. */
+  boolean mayWritePageHeaderStatistics() {
+    return !isTablelog() && !createdBy.startsWith("DuckDB");
+  }
+
   /** Returns whether the writer cannot produce a string that is not valid UTF-8. */
   boolean validatesStrings() {
     return createdBy.startsWith("DuckDB");
