@@ -129,6 +129,7 @@ public final class AsyncCatalog {
         .thenApply(
             head -> {
               if (!head.getExists()) {
+                recordVersion(name, head.getVersion());
                 throw createNotFoundException(name);
               }
               TableSession session =
@@ -360,6 +361,11 @@ public final class AsyncCatalog {
         () ->
             service.readSnapshot(
                 ReadRequest.newBuilder().setTable(TableNames.validateName(name)).build()));
+  }
+
+  /** Makes the existing handles of table {@code name} read at least {@code version}. */
+  void recordVersion(String name, long version) {
+    highestVersions.getOrDefault(name, new AtomicLong()).accumulateAndGet(version, Math::max);
   }
 
   TableNotFoundException createNotFoundException(String name) {

@@ -159,7 +159,7 @@ final class ChangeReader {
             .setAfterVersion(startVersion)
             .setThroughVersion(throughVersion);
     if (!predicate.equals(BoundPredicate.ALWAYS_TRUE)) {
-      request.setPredicate(predicate.toProto());
+      request.setPredicate(predicate.toProto()).setPredicateIncarnation(session.getIncarnation());
     }
     return session
         .getService()

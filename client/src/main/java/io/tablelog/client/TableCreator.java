@@ -99,7 +99,10 @@ record TableCreator(AsyncCatalog catalog, Scheduler scheduler, TableService serv
                             ? completedFuture(head)
                             : lookUpBatch(batch, head.getIncarnation()))
                 .thenCompose(
-                    found -> BatchHistory.findDuplicate(service, name, found, batch, operation)));
+                    found -> {
+                      catalog.recordVersion(name, found.getVersion());
+                      return BatchHistory.findDuplicate(service, name, found, batch, operation);
+                    }));
   }
 
   private CompletableFuture<ReadResponse> lookUpBatch(BatchId batch, long incarnation) {

@@ -115,9 +115,7 @@ final class ChangePage {
     for (Entry entry : file.getEntries()) {
       if (entry.getVersion() > request.getAfterVersion() && !isComplete()) {
         Entry selected =
-            predicate != null && entry.hasData() && entry.getVersion() > baselineVersion
-                ? filterEntry(entry, predicate)
-                : entry;
+            predicate != null && isFilterable(entry) ? filterEntry(entry, predicate) : entry;
         if (selected != null) {
           byteCount += selected.getSerializedSize();
           response.addEntries(
@@ -130,6 +128,14 @@ final class ChangePage {
       }
     }
     return !isComplete();
+  }
+
+  /** An entry of another incarnation tells the client that its table was dropped. */
+  private boolean isFilterable(Entry entry) {
+    long incarnation = request.getPredicateIncarnation();
+    return entry.hasData()
+        && entry.getVersion() > baselineVersion
+        && (incarnation == 0 || entry.getBatch().getIncarnation() == incarnation);
   }
 
   private boolean isComplete() {
