@@ -240,8 +240,7 @@ class RerunTest extends SparkFixture {
 
   private long countObservedRows(String write) throws Exception {
     Observation observation = new Observation();
-    Dataset<Long> rows =
-        spark.range(3).observe(observation, functions.expr("count_if(id >= 0) AS row_count"));
+    Dataset<Long> rows = observeRows(observation);
     rows.createOrReplaceTempView("observed");
     runSql("SET spark.tablelog.writerId=nightly", "SET spark.tablelog.batchNumber=1");
     switch (write) {
@@ -256,6 +255,49 @@ class RerunTest extends SparkFixture {
               .merge();
       default -> runSql(write);
     }
+    return getObservedRowCount(observation);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"append", "createOrReplace", "saveAsTable"})
+  void completesTheObservationOfACachedRerun(String write) throws Exception {
+    for (long expectedRowCount : List.of(3L, 0L)) {
+      Observation observation = new Observation();
+      Dataset<Long> rows = observeRows(observation).cache();
+      runSql("SET spark.tablelog.writerId=nightly", "SET spark.tablelog.batchNumber=1");
+      switch (write) {
+        case "append" -> rows.writeTo("t").append();
+        case "createOrReplace" -> rows.writeTo("t").createOrReplace();
+        default -> rows.write().mode("overwrite").saveAsTable("t");
+      }
+      assertThat(getObservedRowCount(observation)).isEqualTo(expectedRowCount);
+      assertThat(rows.count()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void countsASkippedWriteAsTheFirstActionAsParquetDoes() throws Exception {
+    runBatch(1, "INSERT INTO t VALUES (1)");
+    runSql("RESET spark.tablelog.writerId");
+    Observation rerun = new Observation();
+    Dataset<Long> rows = observeRows(rerun);
+    rows.writeTo("t").option("writer-id", "nightly").option("batch-number", 1).append();
+    rows.writeTo("second").create();
+
+    Observation ignored = new Observation();
+    Dataset<Long> parquetRows = observeRows(ignored);
+    parquetRows.write().mode("ignore").parquet(directory.toString());
+    parquetRows.write().parquet(directory.resolve("second").toString());
+
+    assertThat(getObservedRowCount(rerun)).isEqualTo(getObservedRowCount(ignored)).isZero();
+    assertThat(queryRows("TABLE second")).hasSize(3);
+  }
+
+  private Dataset<Long> observeRows(Observation observation) {
+    return spark.range(3).observe(observation, functions.expr("count_if(id >= 0) AS row_count"));
+  }
+
+  private long getObservedRowCount(Observation observation) throws Exception {
     spark.sparkContext().listenerBus().waitUntilEmpty();
     assertThat(observation.future().isCompleted()).isTrue();
     return (Long) observation.getAsJava().get("row_count");

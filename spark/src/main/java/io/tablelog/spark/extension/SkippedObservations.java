@@ -3,12 +3,14 @@ package io.tablelog.spark.extension;
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.StreamingQueries;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.plans.logical.CollectMetrics;
 import org.apache.spark.sql.catalyst.plans.logical.Command;
 import org.apache.spark.sql.catalyst.plans.logical.CreateTableAsSelect;
 import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.QueryExecution;
@@ -26,12 +28,20 @@ final class SkippedObservations {
   static Runnable addCompletion(Runnable rerun, LogicalPlan statement) {
     return () -> {
       rerun.run();
-      listInputs(statement)
+      listInputs(findUnoptimizedWrite().orElse(statement))
           .map(SkippedObservations::resolveViews)
           .flatMap(StreamingQueries::listStatementNodes)
           .filter(node -> node instanceof CollectMetrics metrics && !isInRemainingBranch(metrics))
           .forEach(SkippedObservations::runWithoutRows);
     };
+  }
+
+  /** In an optimized plan, cached rows have replaced the input and its observations. */
+  private static Optional<LogicalPlan> findUnoptimizedWrite() {
+    return DriverResources.getCurrent()
+        .findExecution()
+        .map(QueryExecution::logical)
+        .filter(V2WriteCommand.class::isInstance);
   }
 
   private static Stream<LogicalPlan> listInputs(LogicalPlan statement) {
