@@ -367,7 +367,10 @@ class StreamWriterIdTest extends StreamFixture {
         "WITH s AS (SELECT id FROM events) SELECT id, '%s' AS region FROM s",
         "WITH s AS (SELECT id, '%s' AS region FROM events), u AS (TABLE s) TABLE u",
         "WITH r AS (SELECT '%s' AS region) SELECT id, region FROM events CROSS JOIN r",
-        "SELECT id, region FROM events, LATERAL (SELECT '%s' AS region)"
+        "SELECT id, region FROM events, LATERAL (SELECT '%s' AS region)",
+        "SELECT id, region FROM (SELECT id, '%s' AS x FROM events), LATERAL (SELECT x AS region)",
+        "WITH unused AS (TABLE events) SELECT id, '%s' AS region FROM events",
+        "WITH s AS (TABLE events), unused AS (TABLE s) SELECT id, '%s' AS region FROM s"
       })
   void comparesConstantsAcrossCtesAndLateralSubqueries(String query) throws Exception {
     runSql("CREATE TABLE ids AS SELECT 1L AS id");
@@ -379,5 +382,29 @@ class StreamWriterIdTest extends StreamFixture {
             () -> runStream(spark.sql(query.formatted("us")), "regional", "new", Map.of()))
         .hasMessageContaining("writer");
     assertThat(queryRows("TABLE regional")).containsExactlyInAnyOrder("1,eu", "1,us");
+  }
+
+  @Test
+  void refusesAQueryThatRepeatsOneOfTwoOuterConstants() throws Exception {
+    readInput().where("id = 1").createOrReplaceTempView("events");
+    String query =
+        "SELECT id, region FROM (SELECT id, '%s' AS x FROM events UNION ALL SELECT id, 'all' FROM events), LATERAL (SELECT x AS region)";
+    runStream(spark.sql(query.formatted("eu")), "regional", "eu", Map.of());
+    assertThatThrownBy(
+            () -> runStream(spark.sql(query.formatted("us")), "regional", "us", Map.of()))
+        .hasMessageContaining("A query on the same source");
+    assertThat(queryRows("TABLE regional")).containsExactlyInAnyOrder("1,eu", "1,all");
+  }
+
+  /**
+   * Fingerprints omit the sources of subqueries, which is correct only while Spark refuses them.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"WHERE id IN (TABLE s)", ", LATERAL (TABLE s)"})
+  void refusesAStreamingSourceInASubquery(String clause) {
+    readInput().createOrReplaceTempView("events");
+    assertThatThrownBy(
+            () -> runSql("WITH s AS (SELECT id FROM events) SELECT * FROM events " + clause))
+        .hasMessageContaining("INVALID_SUBQUERY_EXPRESSION.STREAMING_QUERY");
   }
 }

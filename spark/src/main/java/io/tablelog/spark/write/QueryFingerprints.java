@@ -17,6 +17,7 @@ import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.expressions.OuterReference;
 import org.apache.spark.sql.catalyst.plans.InnerLike;
 import org.apache.spark.sql.catalyst.plans.JoinType;
 import org.apache.spark.sql.catalyst.plans.LeftOuter$;
@@ -65,7 +66,7 @@ final class QueryFingerprints {
       return List.of();
     }
     LogicalPlan input = query.logicalPlan().children().head();
-    return listBranches(input, Map.of()).stream()
+    return listBranches(input, Map.of(), Map.of()).stream()
         .flatMap(
             branch -> {
               Map<String, Object> constants = new TreeMap<>();
@@ -94,6 +95,8 @@ final class QueryFingerprints {
         return Optional.empty();
       } else if (expression instanceof Cast cast) {
         return findValue(cast.child());
+      } else if (expression instanceof OuterReference reference) {
+        return findValue(reference.toAttribute());
       } else if (expression instanceof Attribute column) {
         return Optional.ofNullable(constants.get(column.exprId()));
       }
@@ -103,28 +106,34 @@ final class QueryFingerprints {
     }
   }
 
+  /**
+   * Omits the leaves of subqueries, in which Spark refuses streaming sources.
+   *
+   * @param outerConstants the constants of the left side, if {@code node} is in a lateral subquery
+   */
   private static List<Branch> listBranches(
-      LogicalPlan node, Map<Long, CTERelationDef> definitions) {
+      LogicalPlan node, Map<Long, CTERelationDef> definitions, Map<ExprId, Object> outerConstants) {
     if (node instanceof WithCTE scope) {
-      return listScopeBranches(scope, definitions);
+      Map<Long, CTERelationDef> scopeDefinitions = new HashMap<>(definitions);
+      for (CTERelationDef definition : CollectionConverters.asJava(scope.cteDefs())) {
+        scopeDefinitions.put(definition.id(), definition);
+      }
+      return listBranches(scope.plan(), scopeDefinitions, outerConstants);
     }
     CTERelationDef definition =
         node instanceof CTERelationRef reference ? definitions.get(reference.cteId()) : null;
     List<LogicalPlan> children =
         definition == null ? CollectionConverters.asJava(node.children()) : List.of(definition);
     if (children.isEmpty()) {
-      return List.of(new Branch(node, Map.of()));
+      return List.of(new Branch(node, outerConstants));
     }
     List<List<Branch>> inputs =
-        children.stream().map(child -> listBranches(child, definitions)).toList();
-    Map<ExprId, Object> sharedConstants = new HashMap<>();
+        children.stream().map(child -> listBranches(child, definitions, outerConstants)).toList();
+    Map<ExprId, Object> sharedConstants = new HashMap<>(outerConstants);
     for (int index = 0; index < inputs.size(); index++) {
       if (node instanceof Join join && isInEveryRow(join.joinType(), index)) {
         sharedConstants.putAll(intersectConstants(inputs.get(index)));
       }
-    }
-    if (node instanceof LateralJoin join && isInEveryRow(join.joinType(), 1)) {
-      sharedConstants.putAll(intersectConstants(listBranches(join.right().plan(), definitions)));
     }
     List<Branch> branches = new ArrayList<>();
     for (int index = 0; index < inputs.size(); index++) {
@@ -132,24 +141,17 @@ final class QueryFingerprints {
         branches.add(applyOperator(node, children.get(index), input, sharedConstants));
       }
     }
-    return branches;
+    return node instanceof LateralJoin join && isInEveryRow(join.joinType(), 1)
+        ? branches.stream().map(left -> addLateralConstants(join, left, definitions)).toList()
+        : branches;
   }
 
-  /** A definition that only subqueries refer to has sources too. */
-  private static List<Branch> listScopeBranches(
-      WithCTE scope, Map<Long, CTERelationDef> outerDefinitions) {
-    Map<Long, CTERelationDef> definitions = new HashMap<>(outerDefinitions);
-    List<Branch> branches = new ArrayList<>();
-    for (CTERelationDef definition : CollectionConverters.asJava(scope.cteDefs())) {
-      definitions.put(definition.id(), definition);
-      if (!scope.exists(
-          node ->
-              node instanceof CTERelationRef reference && reference.cteId() == definition.id())) {
-        branches.addAll(listBranches(definition, definitions));
-      }
-    }
-    branches.addAll(listBranches(scope.plan(), definitions));
-    return branches;
+  private static Branch addLateralConstants(
+      LateralJoin join, Branch left, Map<Long, CTERelationDef> definitions) {
+    // Every branch of the subquery includes its outer constants.
+    return new Branch(
+        left.leaf(),
+        intersectConstants(listBranches(join.right().plan(), definitions, left.constants())));
   }
 
   private static Map<ExprId, Object> intersectConstants(List<Branch> branches) {
