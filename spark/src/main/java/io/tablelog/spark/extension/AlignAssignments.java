@@ -7,6 +7,7 @@ import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.VersionedTable;
 import io.tablelog.spark.statement.Commands;
 import io.tablelog.spark.statement.NondeterministicValue;
+import io.tablelog.spark.statement.SharedEvaluations;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
@@ -33,6 +34,7 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.internal.SQLConf;
 import scala.PartialFunction;
 import scala.collection.immutable.Seq;
+import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * Gives each UPDATE and INSERT clause one value for every column of a Tablelog target, with the
@@ -83,12 +85,25 @@ final class AlignAssignments extends Rule<LogicalPlan> {
                           : root);
     }
     LogicalPlan result =
-        pinTarget(
-            mapValues(
-                aligned,
-                value -> value.deterministic() ? value : new NondeterministicValue(value)));
+        pinTarget(mapValues(aligned, value -> wrapNondeterministicValue(value, uncast)));
     result.setTagValue(ALIGNED, true);
     return result;
+  }
+
+  /** The conversion of a struct or a map repeats a value of {@code original} for each member. */
+  private static Expression wrapNondeterministicValue(Expression aligned, LogicalPlan original) {
+    if (aligned.deterministic()) {
+      return aligned;
+    }
+    Expression result = aligned;
+    for (Expression root : CollectionConverters.asJava(original.expressions())) {
+      for (Expression node : CollectionConverters.asJava(root.map(descendant -> descendant))) {
+        if (node instanceof Assignment assignment) {
+          result = SharedEvaluations.shareValue(result, assignment.value());
+        }
+      }
+    }
+    return new NondeterministicValue(result);
   }
 
   /** For other tables, Spark has added casts that match the members of structs by position. */

@@ -174,7 +174,11 @@ final class PrecomputedChange {
             && Expressions.readsOnly(value, target)
             && !needsQuery(value, schema)
         ? value
-        : addSourceColumn(new If(guard, value, new Literal(null, value.dataType())));
+        : addSourceColumn(
+            new If(
+                guard,
+                SharedEvaluations.shareCommonExpressions(value),
+                new Literal(null, value.dataType())));
   }
 
   /** Row ids are the better address, because they stay valid if compaction moves the rows. */
