@@ -10,7 +10,6 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.tablelog.core.schema.Field;
-import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.spark.convert.SparkSchemas;
 import java.util.ArrayList;
@@ -48,26 +47,6 @@ final class ReplacedDefinitions {
         && hasSamePartitioning(existing, replacement);
   }
 
-  /**
-   * Returns whether {@code input} has exactly the columns of {@code table}, in any order and
-   * possibly narrower.
-   */
-  static boolean hasCompatibleColumns(Schema table, Schema input) {
-    return table.getFields().size() == input.getFields().size()
-        && input.getFields().stream()
-            .allMatch(
-                field ->
-                    table
-                        .findField(field.name())
-                        .map(Field::type)
-                        .filter(
-                            type ->
-                                field.type().canWidenTo(type)
-                                    || SparkSchemas.toSparkType(field.type())
-                                        .sameType(SparkSchemas.toSparkType(type)))
-                        .isPresent());
-  }
-
   static boolean hasSamePartitioning(TableDefinition existing, TableDefinition replacement) {
     return Lists.transform(existing.getPartitionFields(), Field::name)
         .equals(Lists.transform(replacement.getPartitionFields(), Field::name));
@@ -86,11 +65,14 @@ final class ReplacedDefinitions {
                 !key.startsWith(COMMENT_PREFIX) && !definition.getProperties().containsKey(key)));
   }
 
-  /** Returns the changes that remove the constraints and comments that {@code info} lacks. */
+  /**
+   * Returns the changes that remove the constraints and comments that {@code info} lacks, and give
+   * each name the case that it has there.
+   */
   static TableChange[] findRemovals(TableDefinition existing, TableInfo info) {
     List<TableChange> changes = new ArrayList<>();
     StructType schema = SparkSchemas.toSparkSchema(existing.getSchema().getFields());
-    addNullabilityChanges(List.of(), schema, info.schema(), changes);
+    addFieldChanges(List.of(), schema, info.schema(), changes);
     Set<String> commentKeys = new TreeSet<>();
     if (!info.properties().containsKey(TableCatalog.PROP_COMMENT)) {
       commentKeys.add(TableCatalog.PROP_COMMENT);
@@ -106,7 +88,7 @@ final class ReplacedDefinitions {
     return changes.toArray(TableChange[]::new);
   }
 
-  private static void addNullabilityChanges(
+  private static void addFieldChanges(
       List<String> path, DataType existing, DataType replacement, List<TableChange> changes) {
     if (existing instanceof StructType struct) {
       for (int index = 0; index < struct.length(); index++) {
@@ -116,16 +98,19 @@ final class ReplacedDefinitions {
         if (!field.nullable() && newField.nullable()) {
           changes.add(TableChange.updateColumnNullability(fieldPath.toArray(String[]::new), true));
         }
-        addNullabilityChanges(fieldPath, field.dataType(), newField.dataType(), changes);
+        addFieldChanges(fieldPath, field.dataType(), newField.dataType(), changes);
+        if (!field.name().equals(newField.name())) {
+          changes.add(TableChange.renameColumn(fieldPath.toArray(String[]::new), newField.name()));
+        }
       }
     } else if (existing instanceof ArrayType array) {
-      addNullabilityChanges(
+      addFieldChanges(
           appendName(path, "element"),
           array.elementType(),
           ((ArrayType) replacement).elementType(),
           changes);
     } else if (existing instanceof MapType map) {
-      addNullabilityChanges(
+      addFieldChanges(
           appendName(path, "value"), map.valueType(), ((MapType) replacement).valueType(), changes);
     }
   }

@@ -3,6 +3,9 @@ package io.tablelog.spark;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.spark.convert.SparkSchemas;
+import io.tablelog.spark.session.CachedTables;
+import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.WriterApi;
 import io.tablelog.spark.write.CreationWrite;
 import io.tablelog.spark.write.SchemaEvolution;
@@ -14,6 +17,7 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.V2CreateTablePlan;
 import org.apache.spark.sql.connector.catalog.Column;
+import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.connector.catalog.StagedTable;
 import org.apache.spark.sql.connector.catalog.SupportsV1OverwriteWithSaveAsTable;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
@@ -108,7 +112,7 @@ final class StagedTablelogTable implements StagedTable, SupportsWrite {
                 SchemaEvolution.findChanges(definition.getSchema(), info.schema()));
       } else if (!options.overwritesPart()) {
         checkArgument(
-            ReplacedDefinitions.hasCompatibleColumns(
+            SparkSchemas.hasCompatibleColumns(
                 definition.getSchema(), target.definition().getSchema()),
             "The write does not have the columns of table %s %s; set mergeSchema=true or overwriteSchema=true",
             name,
@@ -147,6 +151,11 @@ final class StagedTablelogTable implements StagedTable, SupportsWrite {
                   .ifPresentOrElse(TablelogTable::truncateTable, creation::commitWithoutRows);
       creation.planRerunWithoutRows().orElse(replaceTable).run();
     }
+    // Spark invalidates only the cache of this catalog.
+    DriverResources.getCurrent().expireHeads(target.name());
+    CachedTables.refreshAliases(
+        name.substring(0, name.indexOf('.')),
+        Identifier.of(new String[] {TablelogCatalog.NAMESPACE}, target.name()));
   }
 
   @Override

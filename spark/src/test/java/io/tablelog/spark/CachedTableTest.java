@@ -8,7 +8,6 @@ import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.CachedTables;
 import java.nio.file.Files;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -31,7 +30,7 @@ class CachedTableTest extends SparkFixture {
   void refusesOverwriteFromRowsOfCachedVersion(boolean usesAdaptiveExecution) {
     runSql("CREATE TABLE t AS SELECT 1 AS id", "CACHE TABLE t");
     addCatalog("other", directory.resolve("warehouse"));
-    runSql("INSERT INTO other.default.t VALUES (2)");
+    runInOtherProcess("INSERT INTO other.default.t VALUES (2)");
     Dataset<Row> table = spark.read().format("tablelog").load("t");
     Dataset<Row> rows = (usesAdaptiveExecution ? table.distinct() : table.where("id > 0")).cache();
     assertThat(rows.count()).isOne();
@@ -51,9 +50,8 @@ class CachedTableTest extends SparkFixture {
   void showsTheOriginalCommitOfADuplicate(String statement) {
     runSql("CREATE TABLE t AS SELECT 1 AS id", "CACHE TABLE t", "SET spark.tablelog.writerId=job");
     addCatalog("other", directory.resolve("warehouse"));
-    for (String table : List.of("other.default.t", "t")) {
-      runSql("SET spark.tablelog.batchNumber=1", statement.formatted(table));
-    }
+    runInOtherProcess("SET spark.tablelog.batchNumber=1", statement.formatted("other.default.t"));
+    runSql("SET spark.tablelog.batchNumber=1", statement.formatted("t"));
     assertThat(queryRows("TABLE t")).containsExactly("2");
   }
 
@@ -61,7 +59,7 @@ class CachedTableTest extends SparkFixture {
   void refusesEmptyOverwriteFromRowsOfCachedVersion() {
     runSql("CREATE TABLE t PARTITIONED BY (p) AS SELECT 1 AS id, 1 AS p", "CACHE TABLE t");
     addCatalog("other", directory.resolve("warehouse"));
-    runSql("INSERT INTO other.default.t VALUES (2, 2)");
+    runInOtherProcess("INSERT INTO other.default.t VALUES (2, 2)");
     assertThatThrownBy(
             () -> runSql("INSERT OVERWRITE t PARTITION (p = 2) SELECT id FROM t WHERE id < 0"))
         .isInstanceOf(CommitConflictException.class);
@@ -76,11 +74,11 @@ class CachedTableTest extends SparkFixture {
         Files.createSymbolicLink(directory.resolve("link"), directory.resolve("warehouse")));
     spark.conf().set("spark.sql.catalog.recent.max-staleness", "1h");
     String overwrite = "INSERT OVERWRITE t SELECT DISTINCT * FROM recent.default.t";
-    runSql(overwrite);
+    runSql(overwrite, "TABLE recent.default.t");
     if (replacesTable) {
-      runSql("REPLACE TABLE t PARTITIONED BY (p) AS TABLE t");
+      runInOtherProcess("REPLACE TABLE t PARTITIONED BY (p) AS TABLE t");
     }
-    runSql("INSERT INTO t VALUES (2, 1)");
+    runInOtherProcess("INSERT INTO t VALUES (2, 1)");
     assertThatThrownBy(() -> runSql(overwrite)).isInstanceOf(CommitConflictException.class);
     assertThat(queryRows("SELECT id FROM t")).containsExactlyInAnyOrder("1", "2");
   }
@@ -160,7 +158,7 @@ class CachedTableTest extends SparkFixture {
     runSql("INSERT INTO t VALUES (2)");
     rows.cache();
     addCatalog("other", directory.resolve("warehouse"));
-    runSql("INSERT INTO other.default.t VALUES (3)");
+    runInOtherProcess("INSERT INTO other.default.t VALUES (3)");
     assertThat(queryRows("TABLE t")).containsExactlyInAnyOrder("1", "2");
     assertThat(rows.count()).isEqualTo(2);
   }

@@ -11,8 +11,11 @@ import java.time.Instant;
 import java.util.List;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.QueryExecution$;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogTest extends SparkFixture {
   @Test
@@ -177,5 +180,24 @@ class CatalogTest extends SparkFixture {
     assertThat(execution.executedPlan().executeCollect())
         .extracting(row -> row.getInt(0))
         .containsExactlyInAnyOrder(1, 2, 1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void altersTheHeadDespiteMaxStaleness(boolean hasExtension) {
+    spark = hasExtension ? spark : createSessionWithoutExtension();
+    SparkSession.setActiveSession(spark);
+    spark.conf().set("spark.sql.catalog.lake.max-staleness", "1h");
+    runSql("CREATE TABLE t (id INT)");
+    for (String name : List.of("t", "IDENTIFIER('lake.default.' || 't')")) {
+      runSql("TABLE t");
+      runInOtherProcess("ALTER TABLE t ADD COLUMN email STRING");
+      assertThat(spark.table("t").columns()).containsExactly("id");
+      runSql("ALTER TABLE %s DROP COLUMN IF EXISTS email".formatted(name));
+      assertThat(
+              catalog.loadTable("t").getSnapshot().getDefinition().getSchema().findField("email"))
+          .as(name)
+          .isEmpty();
+    }
   }
 }

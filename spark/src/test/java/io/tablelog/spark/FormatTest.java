@@ -89,7 +89,7 @@ class FormatTest extends SparkFixture {
     spark.conf().set("spark.sql.catalog.stale.max-staleness", "1h");
     runSql("CREATE TABLE t AS SELECT 1 AS id");
     assertThat(queryRows("TABLE stale.default.t")).containsExactly("1");
-    runSql("INSERT INTO t VALUES (2)");
+    runInOtherProcess("INSERT INTO t VALUES (2)");
     var staleRows = spark.read().format("tablelog").load("stale.default.t");
     assertThat(formatRows(staleRows.union(spark.read().format("tablelog").load("lake.default.t"))))
         .containsExactlyInAnyOrder("1", "1", "2", "2");

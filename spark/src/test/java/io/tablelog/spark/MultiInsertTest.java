@@ -242,7 +242,7 @@ class MultiInsertTest extends SparkFixture {
   void takesNoOtherCommitForThatOfAnEmptyBranch() {
     runSql("CACHE TABLE t");
     addCatalog("other", directory.resolve("warehouse"));
-    runSql("INSERT INTO other.default.t VALUES (5, 2)");
+    runInOtherProcess("INSERT INTO other.default.t VALUES (5, 2)");
     assertThatThrownBy(
             () ->
                 runSql(

@@ -12,6 +12,8 @@ import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,7 +55,7 @@ class SharedWarehouseTest extends SparkFixture {
   void readsOneVersionThroughASymbolicLink() {
     spark.conf().set("spark.sql.catalog.link.max-staleness", "1h");
     assertThat(queryRows("TABLE link.default.t")).containsExactly("1");
-    runSql("INSERT INTO t VALUES (2)");
+    runInOtherProcess("INSERT INTO t VALUES (2)");
     assertThat(queryRows("TABLE t UNION ALL TABLE link.default.t"))
         .containsExactlyInAnyOrder("1", "2", "1", "2");
   }
@@ -149,5 +151,52 @@ class SharedWarehouseTest extends SparkFixture {
         "AWS_REGION", "us-east-1",
         "AWS_ACCESS_KEY_ID", "test",
         "AWS_SECRET_ACCESS_KEY", "test");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t VALUES (2)",
+        "UPDATE t SET id = 2",
+        "TRUNCATE TABLE t",
+        "ALTER TABLE t ADD COLUMN p INT",
+        "REPLACE TABLE t (id BIGINT)",
+        "REPLACE TABLE t AS SELECT 2L AS id",
+        "REPLACE TABLE t AS SELECT 2L AS id, 3 AS p",
+        "DROP TABLE t; CREATE TABLE t (id BIGINT)"
+      })
+  void showsItsOwnCommitThroughAnotherCatalog(String statements) {
+    addCatalog("stale", directory.resolve("warehouse"));
+    spark.conf().set("spark.sql.catalog.stale.max-staleness", "1h");
+    runSql("CACHE TABLE link.default.t");
+    assertThat(queryRows("TABLE stale.default.t")).containsExactly("1");
+    runSql(statements.split(";", -1));
+    assertThat(List.of(queryRows("TABLE stale.default.t"), queryRows("TABLE link.default.t")))
+        .isEqualTo(Collections.nCopies(2, queryRows("TABLE t")));
+  }
+
+  @Test
+  void refreshesTheCacheOfAnotherCatalogInEachMicroBatch() throws Exception {
+    runSql(
+        "CREATE TABLE input AS SELECT 2L AS id",
+        "INSERT INTO input VALUES (3)",
+        "CACHE TABLE link.default.t");
+    runStream(
+        spark.readStream().option("max-files-per-trigger", 1).table("input"),
+        "t",
+        "checkpoint",
+        Map.of());
+    assertThat(queryRows("TABLE link.default.t")).containsExactlyInAnyOrder("1", "2", "3");
+  }
+
+  @Test
+  void keepsTheCachedVersionAfterAWriteToAnotherWarehouse() {
+    runSql("CACHE TABLE t");
+    runInOtherProcess("INSERT INTO link.default.t VALUES (2)");
+    addCatalog("other", directory.resolve("other"));
+    runSql(
+        "CREATE TABLE other.default.t AS SELECT 3L AS id",
+        "INSERT INTO other.default.t VALUES (4)");
+    assertThat(queryRows("TABLE t")).containsExactly("1");
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -20,6 +21,7 @@ import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.util.Utils;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,7 +76,32 @@ abstract class SparkFixture {
     return session;
   }
 
-  /** A write through another catalog leaves Spark's cache as that of another process does. */
+  /**
+   * Runs {@code statements} with separate {@link DriverResources}, so that the test's catalogs are
+   * not notified of the commits. Spark still refreshes the cache of the catalog that a statement
+   * names.
+   */
+  void runInOtherProcess(String... statements) {
+    DriverResources original = DriverResources.getCurrent();
+    setDriverResources(null);
+    DriverResources other = DriverResources.getCurrent();
+    try {
+      runSql(statements);
+    } finally {
+      setDriverResources(original);
+      spark.sparkContext().removeSparkListener(other);
+      other.closeWarehouses();
+    }
+  }
+
+  private static void setDriverResources(@Nullable DriverResources resources) {
+    try {
+      FieldUtils.writeStaticField(DriverResources.class, "current", resources, true);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("Cannot set DriverResources.current", e);
+    }
+  }
+
   void addCatalog(String name, Path warehouse) {
     spark.conf().set("spark.sql.catalog." + name, TablelogCatalog.class.getName());
     spark.conf().set("spark.sql.catalog." + name + ".warehouse", warehouse.toString());

@@ -199,4 +199,23 @@ class TableDefinitionTest extends SparkFixture {
         .doesNotContain("key", "old");
     assertThat(queryRows("SELECT * FROM strict VERSION AS OF 1")).isEmpty();
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PARTITIONED BY (day) AS SELECT 1 userId, array(named_struct('a', 2)) s, 3 day",
+        "PARTITIONED BY (day) AS SELECT USERID - 6 AS userId, array(named_struct('a', S[0].A - 6)) s, DAY - 6 AS day FROM spelled",
+        "(userId INT, s ARRAY<STRUCT<a: INT>>, day INT) PARTITIONED BY (day); INSERT INTO spelled VALUES (1, array(struct(2)), 3)"
+      })
+  void replacesTheCaseOfNamesAndKeepsTheHistory(String definition) {
+    runSql(
+        "CREATE TABLE spelled PARTITIONED BY (day) AS SELECT 7 USERID, array(named_struct('A', 8)) S, 9 day");
+    long version = getVersion("spelled");
+    runSql(("REPLACE TABLE spelled " + definition).split(";", -1));
+    assertThat(queryRows("SELECT to_json(struct(*)) FROM spelled WHERE day = 3"))
+        .containsExactly("{\"userId\":1,\"s\":[{\"a\":2}],\"day\":3}");
+    assertThat(queryRows("TABLE spelled")).hasSize(1);
+    assertThat(queryRows("SELECT USERID FROM spelled VERSION AS OF " + version))
+        .containsExactly("7");
+  }
 }

@@ -100,6 +100,25 @@ public final class SparkSchemas {
     return primitive;
   }
 
+  /**
+   * Returns whether {@code input} has exactly the columns of {@code table}, in any order and
+   * possibly narrower.
+   */
+  public static boolean hasCompatibleColumns(Schema table, Schema input) {
+    return table.getFields().size() == input.getFields().size()
+        && input.getFields().stream()
+            .allMatch(
+                field ->
+                    table
+                        .findField(field.name())
+                        .map(Field::type)
+                        .filter(
+                            type ->
+                                field.type().canWidenTo(type)
+                                    || toSparkType(field.type()).sameType(toSparkType(type)))
+                        .isPresent());
+  }
+
   private static List<Field> convertFields(StructType struct) {
     return Arrays.stream(struct.fields())
         .map(field -> createField(field.name(), field.dataType(), field.nullable()))

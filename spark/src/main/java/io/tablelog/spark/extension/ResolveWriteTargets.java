@@ -1,11 +1,16 @@
 package io.tablelog.spark.extension;
 
+import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.VersionedTable;
 import io.tablelog.spark.session.WarehouseCatalog;
 import io.tablelog.spark.write.WriteStatements;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.analysis.ResolvedTable;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedIdentifier;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
+import org.apache.spark.sql.catalyst.analysis.UnresolvedTable;
+import org.apache.spark.sql.catalyst.plans.logical.AlterTableCommand;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceTableAsSelect;
 import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
@@ -38,8 +43,10 @@ final class ResolveWriteTargets extends Rule<LogicalPlan> {
     if (node instanceof ReplaceTableAsSelect replace
         && replace.name() instanceof UnresolvedIdentifier replaced) {
       // This reads the head, so that the query does not resolve a stale version of the table.
-      findCatalog(replaced.nameParts())
-          .ifPresent(parts -> ((TableCatalog) parts._1()).tableExists(parts._2()));
+      readHead(replaced.nameParts());
+    } else if (node instanceof AlterTableCommand alter && !alter.table().resolved()) {
+      // Spark loads this table as for a read, and omits changes that its schema does not need.
+      findTableName(alter.table()).ifPresent(ResolveWriteTargets::readHead);
     }
     return WriteStatements.findParsedTarget(node)
         .map(name -> resolveTarget(node, name))
@@ -70,6 +77,26 @@ final class ResolveWriteTargets extends Rule<LogicalPlan> {
             relation.identifier(),
             name.clearWritePrivileges().options(),
             relation.timeTravelSpec()));
+  }
+
+  private static void readHead(Seq<String> nameParts) {
+    findCatalog(nameParts).ifPresent(parts -> ((TableCatalog) parts._1()).tableExists(parts._2()));
+  }
+
+  /** Returns the name of {@code table}, which can be an IDENTIFIER clause. */
+  private static Optional<Seq<String>> findTableName(LogicalPlan table) {
+    if (table instanceof UnresolvedTable name) {
+      return Optional.of(name.multipartIdentifier());
+    }
+    return Relations.analyzePlan(table) instanceof ResolvedTable resolved
+            && resolved.table() instanceof VersionedTable
+        ? Optional.of(
+            Seqs.collect(
+                Stream.of(
+                    resolved.catalog().name(),
+                    resolved.identifier().namespace()[0],
+                    resolved.identifier().name())))
+        : Optional.empty();
   }
 
   /** Spares other catalogs a second lookup. */

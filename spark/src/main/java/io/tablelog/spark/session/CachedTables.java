@@ -48,6 +48,20 @@ public final class CachedTables {
    * version, so a concurrent one would find no entry, and leave that older version in the cache.
    */
   public static void runRefresh(String catalogName, Identifier table, Runnable refresh) {
+    DriverResources.getCurrent().expireHeads(table.name());
+    runNumberedRefresh(catalogName, table, refresh);
+    refreshAliases(catalogName, table);
+  }
+
+  /** Refreshes {@code table} in the other catalogs on the warehouse of {@code catalogName}. */
+  public static void refreshAliases(String catalogName, Identifier table) {
+    SparkSession session = SparkSession.active();
+    for (String alias : DriverResources.getCurrent().listCatalogAliases(catalogName)) {
+      runNumberedRefresh(alias, table, () -> recacheTable(session, alias, table));
+    }
+  }
+
+  private static void runNumberedRefresh(String catalogName, Identifier table, Runnable refresh) {
     runLocked(
         table.name(),
         () -> {

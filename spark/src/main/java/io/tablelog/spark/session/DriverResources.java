@@ -5,8 +5,10 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.spark.SparkContext;
 import org.apache.spark.scheduler.SparkListener;
@@ -30,6 +32,9 @@ public final class DriverResources extends SparkListener {
   private final ListMultimap<Long, Runnable> executionCleanups =
       Multimaps.synchronizedListMultimap(ArrayListMultimap.create());
   private final Map<WarehouseKey, Warehouse> warehouses = new ConcurrentHashMap<>();
+  private final Set<NamedWarehouse> catalogs = ConcurrentHashMap.newKeySet();
+
+  private record NamedWarehouse(String catalogName, Warehouse warehouse) {}
 
   private record WarehouseKey(
       Map<String, String> options, SessionStorageSettings storageSettings) {}
@@ -73,9 +78,45 @@ public final class DriverResources extends SparkListener {
   public Warehouse getWarehouse(String catalogName, CaseInsensitiveStringMap options) {
     SessionStorageSettings storageSettings =
         SessionStorageSettings.readSettings(SparkSession.active());
-    return warehouses.computeIfAbsent(
-        new WarehouseKey(Map.copyOf(options), storageSettings),
-        key -> Warehouse.openWarehouse(catalogName, options, storageSettings, context));
+    Warehouse warehouse =
+        warehouses.computeIfAbsent(
+            new WarehouseKey(Map.copyOf(options), storageSettings),
+            key -> Warehouse.openWarehouse(catalogName, options, storageSettings, context));
+    catalogs.add(new NamedWarehouse(catalogName, warehouse));
+    return warehouse;
+  }
+
+  /**
+   * Makes every catalog see a commit to {@code tableName}, despite {@code max-staleness}. A
+   * connection knows only its own commits.
+   */
+  public void expireHeads(String tableName) {
+    if (warehouses.size() > 1) {
+      warehouses.values().forEach(warehouse -> warehouse.expireHead(tableName));
+    }
+  }
+
+  /**
+   * Returns the other catalogs, of any session, that have used the warehouse of {@code
+   * catalogName}.
+   */
+  List<String> listCatalogAliases(String catalogName) {
+    return catalogs.stream()
+        .filter(
+            other ->
+                !other.catalogName().equals(catalogName)
+                    && usesLocation(catalogName, other.warehouse().resolveLocation()))
+        .map(NamedWarehouse::catalogName)
+        .distinct()
+        .toList();
+  }
+
+  private boolean usesLocation(String catalogName, String location) {
+    return catalogs.stream()
+        .anyMatch(
+            catalog ->
+                catalog.catalogName().equals(catalogName)
+                    && catalog.warehouse().resolveLocation().equals(location));
   }
 
   @Override
@@ -94,5 +135,6 @@ public final class DriverResources extends SparkListener {
   public void closeWarehouses() {
     warehouses.values().forEach(warehouse -> warehouse.getCatalog().close());
     warehouses.clear();
+    catalogs.clear();
   }
 }

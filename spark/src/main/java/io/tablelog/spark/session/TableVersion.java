@@ -111,11 +111,14 @@ public record TableVersion(
         && other.getSnapshotAt(head.getVersion()).getTimestamp().equals(head.getTimestamp());
   }
 
-  /** Two catalogs can reach one directory through different symbolic links. */
   private String resolveLocation() {
-    String location = table.getLocation();
+    return resolveLocation(table.getLocation());
+  }
+
+  /** Two catalogs can reach one directory through different symbolic links. */
+  static String resolveLocation(String location) {
     try {
-      return isLocal() ? Path.of(location).toRealPath().toString() : location;
+      return isLocal(location) ? Path.of(location).toRealPath().toString() : location;
     } catch (NoSuchFileException e) {
       return location;
     } catch (IOException e) {
@@ -123,12 +126,12 @@ public record TableVersion(
     }
   }
 
-  private boolean isLocal() {
-    return table.getLocation().startsWith("/");
+  private static boolean isLocal(String location) {
+    return location.startsWith("/");
   }
 
   private Map<String, String> selectEndpoints() {
-    return isLocal() ? Map.of() : storage.selectEndpoints();
+    return isLocal(table.getLocation()) ? Map.of() : storage.selectEndpoints();
   }
 
   /** Returns a text that is equal only for one location, without symbolic links, in one store. */

@@ -21,6 +21,9 @@ public final class Warehouse {
   private final Duration maxStaleness;
   private final Map<String, Table> tables = new ConcurrentHashMap<>();
 
+  /** Each call of {@link #expireHead} stores a new token, which only a later load can remove. */
+  private final Map<String, Object> expirationTokens = new ConcurrentHashMap<>();
+
   private Warehouse(Catalog catalog, StorageAccess storage, Duration maxStaleness) {
     this.catalog = catalog;
     this.maxStaleness = maxStaleness;
@@ -61,12 +64,30 @@ public final class Warehouse {
 
   /**
    * Returns a version that was the head at most {@code max-staleness} ago, and has every commit
-   * that was made through this object.
+   * that was made through this object or before a call of {@link #expireHead}.
    *
    * @throws TableNotFoundException if there is no such table
    */
   public TableVersion loadRecentHead(String name) {
-    return loadVersion(name, maxStaleness);
+    Object token = expirationTokens.get(name);
+    if (token == null) {
+      return loadVersion(name, maxStaleness);
+    }
+    TableVersion head = loadHead(name);
+    expirationTokens.remove(name, token);
+    return head;
+  }
+
+  /** Makes the next {@link #loadRecentHead} of table {@code name} ignore {@code max-staleness}. */
+  void expireHead(String name) {
+    if (!maxStaleness.isZero()) {
+      expirationTokens.put(name, new Object());
+    }
+  }
+
+  /** Returns the URI of the warehouse, or its directory without symbolic links. */
+  String resolveLocation() {
+    return TableVersion.resolveLocation(catalog.getObjectStore().getLocation(""));
   }
 
   public void dropTable(String name) {
@@ -74,6 +95,7 @@ public final class Warehouse {
       catalog.dropTable(name);
     } finally {
       evictHandle(name);
+      DriverResources.getCurrent().expireHeads(name);
     }
   }
 

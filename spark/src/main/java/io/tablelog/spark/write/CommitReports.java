@@ -1,6 +1,7 @@
 package io.tablelog.spark.write;
 
 import io.tablelog.client.Committed;
+import io.tablelog.spark.session.DriverResources;
 import java.util.Map;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.internal.SQLConf;
@@ -17,6 +18,8 @@ public final class CommitReports {
 
   /** Stores {@code committed} in the active session's settings, and logs it. */
   public static void reportCommit(String tableName, Committed committed) {
+    // After ADD JAR, Spark's own refresh follows a write, instead of that of CachedTables.
+    DriverResources.getCurrent().expireHeads(tableName);
     storeCommit(committed);
     if (committed.duplicate()) {
       LOG.warn(
