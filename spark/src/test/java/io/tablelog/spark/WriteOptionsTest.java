@@ -6,9 +6,11 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.core.file.DataFile;
+import java.util.List;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.functions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -194,5 +196,67 @@ class WriteOptionsTest extends SparkFixture {
     assertThat(spark.table("t").columns()).containsExactly("id", "p");
     runSql(statement.formatted("1 / 2"));
     assertThat(queryRows("SELECT * FROM t WHERE ratio > 0")).containsExactly("9,a,0.5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesOverwriteSchemaIfTheWriteCannotChangeTheColumns(boolean hasExtension) {
+    spark = hasExtension ? spark : createSessionWithoutExtension();
+    SparkSession.setActiveSession(spark);
+    String query = "SELECT 2.7D AS id, 'a' AS p";
+    for (Runnable write :
+        List.<Runnable>of(
+            () -> createSchemaOverwrite(query).save("t"),
+            () -> createSchemaOverwrite("SELECT 2L AS id").save("t"),
+            () -> createSchemaOverwrite(query).insertInto("t"))) {
+      assertThatThrownBy(write::run).hasMessageContaining("use saveAsTable");
+    }
+    assertThat(queryRows("TABLE t")).hasSize(3);
+    createSchemaOverwrite("SELECT 'a' AS p, 7 AS id").save("t");
+    assertThat(queryRows("TABLE t")).containsExactly("7,a");
+    createSchemaOverwrite("SELECT 8, 'a'").insertInto("t");
+    assertThat(queryRows("TABLE t")).containsExactly("8,a");
+    createSchemaOverwrite(query).option("overwriteSchema", false).save("t");
+    assertThat(queryRows("TABLE t")).containsExactly("2,a");
+    createSchemaOverwrite(query).saveAsTable("t");
+    assertThat(queryRows("TABLE t")).containsExactly("2.7,a");
+  }
+
+  @Test
+  void checksOverwriteSchemaInSql() {
+    String insert = "INSERT OVERWRITE t WITH ('overwriteSchema' = 'true') ";
+    assertThatThrownBy(() -> runSql(insert + "VALUES (2.7D, 'a')"))
+        .hasMessageContaining("use saveAsTable");
+    runSql(insert + "VALUES (7, 'a')");
+    assertThat(queryRows("TABLE t")).containsExactly("7,a");
+  }
+
+  @Test
+  void requiresTheFormatOrThePartitioningOfAnOverwriteUnderSparkConnect() {
+    assertThatThrownBy(() -> overwriteAsSparkConnect(createWriter()))
+        .hasMessageContaining("name its partition columns");
+    assertThat(queryRows("TABLE t")).hasSize(3);
+    overwriteAsSparkConnect(createWriter().format("tablelog"));
+    overwriteAsSparkConnect(createWriter().partitionBy("p"));
+    assertThat(queryRows("TABLE t")).containsExactly("9,a");
+    assertThat(catalog.loadTable("t").getSnapshot().getDefinition().getPartitionFields())
+        .hasSize(1);
+  }
+
+  /** Spark Connect runs a writer's command after the writer has returned it. */
+  private void overwriteAsSparkConnect(DataFrameWriter<Row> writer) {
+    var classicWriter = (org.apache.spark.sql.classic.DataFrameWriter<Row>) writer;
+    org.apache.spark.sql.classic.Dataset.ofRows(
+        (org.apache.spark.sql.classic.SparkSession) spark,
+        classicWriter.mode("overwrite").saveAsTableCommand("t"));
+  }
+
+  private DataFrameWriter<Row> createSchemaOverwrite(String query) {
+    return spark
+        .sql(query)
+        .write()
+        .format("tablelog")
+        .mode("overwrite")
+        .option("overwriteSchema", true);
   }
 }

@@ -37,6 +37,8 @@ final class AddJarRules {
     public LogicalPlan apply(LogicalPlan plan) {
       LogicalPlan result =
           new SkipCommittedStatements().apply(new ResolveWriteTargets().apply(plan));
+      // This check needs the resolved target too.
+      var unused = new CheckOverwriteSchema().apply(result);
       return result.exists(CommittedStatement.class::isInstance) ? result : plan;
     }
   }

@@ -19,7 +19,8 @@ final class SessionRules {
         new CheckStatements(),
         new ResolveWriteTargets(),
         new SkipCommittedStatements(),
-        new EvolveSchemas());
+        new EvolveSchemas(),
+        new CheckOverwriteSchema());
   }
 
   static void injectRules(SparkSessionExtensions extensions) {

@@ -91,11 +91,19 @@ public final class WriteOptions {
    * another format.
    */
   public static boolean mergesSchema(Map<String, String> input) {
+    return findFlag(input, MERGE_SCHEMA).orElseGet(WriteOptions::mergesSchemaByDefault);
+  }
+
+  /** Like {@link #mergesSchema}, for the option {@code overwriteSchema}. */
+  public static boolean hasOverwriteSchema(Map<String, String> input) {
+    return findFlag(input, OVERWRITE_SCHEMA).orElse(false);
+  }
+
+  private static Optional<Boolean> findFlag(Map<String, String> input, OptionSpec<Boolean> option) {
     return input.entrySet().stream()
-        .filter(entry -> MERGE_SCHEMA.matchesKey(entry.getKey()))
+        .filter(entry -> option.matchesKey(entry.getKey()))
         .findFirst()
-        .map(entry -> Boolean.parseBoolean(entry.getValue()))
-        .orElseGet(WriteOptions::mergesSchemaByDefault);
+        .map(entry -> Boolean.parseBoolean(entry.getValue()));
   }
 
   public static boolean mergesSchemaByDefault() {
