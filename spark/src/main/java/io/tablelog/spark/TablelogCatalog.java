@@ -80,6 +80,10 @@ public final class TablelogCatalog
     return DriverResources.getCurrent().getWarehouse(name, options);
   }
 
+  Optional<String> findWarehouseSetting() {
+    return Optional.ofNullable(options.get("warehouse"));
+  }
+
   @Override
   public Identifier[] listTables(String[] namespace) throws NoSuchNamespaceException {
     checkNamespace(namespace);

@@ -158,8 +158,23 @@ public final class TablelogFormat
                     new IllegalArgumentException(
                         "Location %s is in no Tablelog catalog; name the table as CATALOG.default.TABLE, or configure a catalog with warehouse=%s"
                             .formatted(location, location.getParent())));
+    checkInitializedWarehouse(catalog, location);
     return new QualifiedName(
         catalog, Identifier.of(new String[] {TablelogCatalog.NAMESPACE}, location.getName()));
+  }
+
+  /** Spark keeps the settings that a catalog had when the session first used it. */
+  private static void checkInitializedWarehouse(String catalogName, Path location) {
+    checkArgument(
+        SparkSession.active().sessionState().catalogManager().catalog(catalogName)
+                instanceof TablelogCatalog catalog
+            && catalog
+                .findWarehouseSetting()
+                .map(TablelogFormat::qualifyLocation)
+                .equals(Optional.of(location.getParent())),
+        "Location %s is not in catalog %s, whose settings changed after this session first used it; use a new session, or restore the settings and add a catalog with another name",
+        location,
+        catalogName);
   }
 
   /** Returns the warehouses of the session's Tablelog catalogs, by catalog name. */

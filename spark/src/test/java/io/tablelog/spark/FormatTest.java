@@ -152,4 +152,22 @@ class FormatTest extends SparkFixture {
     }
     assertThat(queryRows("TABLE t")).containsExactlyInAnyOrder("0", "1");
   }
+
+  @Test
+  void refusesALocationInAWarehouseThatItsCatalogHasNotOpened() {
+    addCatalog("second", directory.resolve("second"));
+    runSql("CREATE TABLE t AS SELECT 1L AS id", "CREATE TABLE second.default.t AS SELECT 2L AS id");
+    String location = directory.resolve("second/t").toString();
+    var writer = spark.range(1).write().format("tablelog").mode("overwrite");
+
+    addCatalog("lake", directory.resolve("second"));
+    assertThatThrownBy(() -> writer.save(location)).hasMessageContaining("use a new session");
+    assertThatThrownBy(() -> spark.read().format("tablelog").load(location))
+        .hasMessageContaining("use a new session");
+    addCatalog("lake", directory.resolve("warehouse"));
+    writer.save(location);
+
+    assertThat(queryRows("TABLE t")).containsExactly("1");
+    assertThat(queryRows("TABLE second.default.t")).containsExactly("0");
+  }
 }
