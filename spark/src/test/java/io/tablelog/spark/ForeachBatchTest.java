@@ -3,6 +3,7 @@ package io.tablelog.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tablelog.client.BatchId;
 import io.tablelog.testing.KnownBugs;
@@ -278,6 +279,65 @@ class ForeachBatchTest extends StreamFixture {
                 .option("source-id", "replay")
                 .append());
     assertThat(getVersion("output")).isEqualTo(expectedVersion);
+  }
+
+  @Test
+  void tiesTheMergeProcedureToTheMicroBatchOfItsSource() throws Exception {
+    runQuery(readInput().dropDuplicates(), this::callMergeOnAnotherThread);
+    deleteFromCheckpoint("commits/0", "state/0/0/1.delta", "state/0/1/1.delta");
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    runQuery(readInput().dropDuplicates(), this::callMergeOnAnotherThread);
+    assertOutput("1", "2", "3", "4");
+  }
+
+  @Test
+  void validatesTheReadsOfAMicroBatchInTheMergeProcedure() {
+    assertThat(runBesideConcurrentUpdate(this::callMergeOnAnotherThread))
+        .hasStackTraceContaining("CommitConflictException");
+    assertThat(queryRows("TABLE output")).containsExactly("1,concurrent");
+  }
+
+  @Test
+  void validatesTheReadsBehindALocalCheckpointInTheOuterSession() throws Exception {
+    Throwable error =
+        runBesideConcurrentUpdate(
+            (rows, epoch) -> callMergeOnAnotherThread(rows.localCheckpoint(), epoch));
+    KnownBugs.expectFailure(
+        "streams-copied-rows-skip-read-validation", () -> assertThat(error).isNotNull());
+  }
+
+  /**
+   * Returns the error of a stream whose read of {@code output} is stale when {@code write} runs.
+   */
+  private Throwable runBesideConcurrentUpdate(VoidFunction2<Dataset<Row>, Long> write) {
+    runSql("INSERT INTO output VALUES (1, 'old')");
+    Runnable update = runConcurrently("UPDATE output SET p = 'concurrent'");
+    return catchThrowable(
+        () ->
+            runQuery(
+                readInput().select("id").join(spark.table("output"), "id"),
+                (rows, epoch) -> {
+                  runOnAnotherThread(Executors.callable(update));
+                  write.call(rows, epoch);
+                }));
+  }
+
+  private void callMergeOnAnotherThread(Dataset<Row> rows, long epoch) throws Exception {
+    rows.createOrReplaceGlobalTempView("micro_batch");
+    runOnAnotherThread(
+        () ->
+            queryRows(
+                "CALL lake.system.merge('output', 'global_temp.micro_batch', 'id', writer_id => 'loader', batch_number => %s)"
+                    .formatted(epoch)));
+  }
+
+  @Test
+  void rerunsTheMergeProcedureWithoutItsSourceBesideAMicroBatch() throws Exception {
+    String call =
+        "CALL lake.system.merge('output', 'v', 'id', writer_id => 'job', batch_number => 1, source_id => 's')";
+    runSql("CREATE TEMPORARY VIEW v AS TABLE input", call, "DROP VIEW v");
+    runQuery(readInput(), (rows, epoch) -> runOnAnotherThread(() -> queryRows(call)));
+    assertOutput("1", "2", "3");
   }
 
   private void commitBatchJob() {

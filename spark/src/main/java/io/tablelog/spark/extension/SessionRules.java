@@ -3,6 +3,7 @@ package io.tablelog.spark.extension;
 import io.tablelog.spark.checkpoint.StoreCheckpointFileManager;
 import io.tablelog.spark.write.HideOverwriteConditions;
 import io.tablelog.spark.write.KeepCommittedState;
+import io.tablelog.spark.write.PinReplayReads;
 import java.util.List;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
@@ -40,6 +41,7 @@ final class SessionRules {
     extensions.injectResolutionRule(session -> new AlignAssignments());
     extensions.injectPlanNormalizationRule(RefreshStaleCaches::new);
     extensions.injectPlanNormalizationRule(session -> new UnifyTableVersions());
+    extensions.injectPlanNormalizationRule(session -> new PinReplayReads());
     extensions.injectPlanNormalizationRule(session -> new PlanRowChanges.HideFromOptimizer());
     extensions.injectPlannerStrategy(session -> new PlanRowChanges());
     extensions.injectPlannerStrategy(session -> new PlanMultiInserts());

@@ -19,6 +19,7 @@ import io.tablelog.spark.convert.RowCondition;
 import io.tablelog.spark.option.OptionSpec;
 import io.tablelog.spark.procedure.SqlProcedure.Arguments;
 import io.tablelog.spark.procedure.SqlProcedure.Result;
+import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.Warehouse;
 import io.tablelog.spark.statement.StatementRunner;
@@ -90,14 +91,17 @@ public final class Procedures {
                 .map(Integer::parseInt)
                 .orElse(RedoPolicy.DEFAULT.maxRoundCount()));
     TableVersion head = warehouse.loadHead(arguments.getText("table"));
+    String source = arguments.getText("source");
     return Result.describeJob(
-        StatementRunner.runCommand(
-            head,
-            "merge",
+        StreamingQueries.callWithInput(
+            source,
             () ->
-                Upserts.createCommand(head, arguments.getText("source"), arguments.getNames("key")),
-            policy,
-            arguments.toOptions()));
+                StatementRunner.runCommand(
+                    head,
+                    "merge",
+                    () -> Upserts.createCommand(head, source, arguments.getNames("key")),
+                    policy,
+                    arguments.toOptions())));
   }
 
   private static Result compactFiles(Warehouse warehouse, Arguments arguments) {

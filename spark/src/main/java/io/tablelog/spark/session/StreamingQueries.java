@@ -4,11 +4,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.analysis.UnresolvedAttribute;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
 import org.apache.spark.sql.execution.LogicalRDD;
+import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.streaming.runtime.IncrementalExecution;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.execution.streaming.sources.ForeachBatchSink;
@@ -20,7 +23,28 @@ public final class StreamingQueries {
   public static final TreeNodeTag<List<LogicalPlan>> SKIPPED_INPUTS =
       new TreeNodeTag<>("tablelog.skippedInputs");
 
+  /** The input of this thread's procedure, which Spark runs without an SQL execution. */
+  private static final ThreadLocal<LogicalPlan> PROCEDURE_INPUT = new ThreadLocal<>();
+
   private StreamingQueries() {}
+
+  /** Calls {@code procedure} as a statement whose input is the view or table {@code inputName}. */
+  public static <T> T callWithInput(String inputName, Supplier<T> procedure) {
+    SparkSession session = SparkSession.active();
+    // Only a temporary view can hold a micro-batch, and a rerun needs no input at all.
+    if (listForeachBatchQueries().findAny().isPresent()
+        && session
+            .sessionState()
+            .catalog()
+            .isTempView(UnresolvedAttribute.parseAttributeName(inputName.strip()))) {
+      PROCEDURE_INPUT.set(session.table(inputName).queryExecution().analyzed());
+    }
+    try {
+      return procedure.get();
+    } finally {
+      PROCEDURE_INPUT.remove();
+    }
+  }
 
   /**
    * Returns the query that this thread plans or runs a micro-batch for, as in foreachBatch. A pool
@@ -65,8 +89,10 @@ public final class StreamingQueries {
   private static boolean suppliesInput(StreamExecution query) {
     IncrementalExecution microBatch = query.lastExecution();
     return microBatch != null
-        && DriverResources.getCurrent().findExecution().stream()
-            .flatMap(statement -> listStatementNodes(statement.logical()))
+        && Stream.concat(
+                Stream.ofNullable(PROCEDURE_INPUT.get()),
+                DriverResources.getCurrent().findExecution().map(QueryExecution::logical).stream())
+            .flatMap(StreamingQueries::listStatementNodes)
             .anyMatch(
                 node ->
                     node instanceof LogicalRDD rows

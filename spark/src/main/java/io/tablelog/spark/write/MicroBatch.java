@@ -123,7 +123,12 @@ record MicroBatch(
 
   /** Returns whether this micro-batch may have been planned before {@code commitTime}. */
   boolean mayPrecedeCommit(Instant commitTime) {
-    return planningTime.isBefore(commitTime.plus(MAX_CLOCK_SKEW));
+    return getEarliestCommitTime().isBefore(commitTime);
+  }
+
+  /** Returns a time that precedes the timestamp of every commit of this micro-batch. */
+  Instant getEarliestCommitTime() {
+    return planningTime.minus(MAX_CLOCK_SKEW);
   }
 
   /** Returns whether the source id of {@code batch} names another query than this one. */

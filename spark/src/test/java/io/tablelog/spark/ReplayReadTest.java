@@ -1,0 +1,112 @@
+package io.tablelog.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.testing.KnownBugs;
+import org.apache.spark.api.java.function.VoidFunction2;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.streaming.Trigger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A stream anti-joins the table {@code seen}, which its foreachBatch function writes. */
+class ReplayReadTest extends StreamFixture {
+  @BeforeEach
+  void createSeenTable() {
+    runSql("CREATE TABLE seen AS SELECT 1L AS id, 'a' AS p");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE seen",
+        "CACHE TABLE seen",
+        "INSERT INTO seen VALUES (2, 'b')",
+        "ALTER TABLE seen ADD COLUMN note STRING"
+      })
+  void givesTheRemainingWriteTheOriginalRows(String statementBeforeRestart) throws Exception {
+    failAfterFirstWrite();
+    runSql(statementBeforeRestart, "INSERT INTO input VALUES (3, 'c'), (4, 'd')");
+    appendUnseenRows("seen", "output");
+    assertOutput("2", "3", "4");
+    assertThat(queryRows("SELECT id FROM seen WHERE id > 2")).containsExactlyInAnyOrder("3", "4");
+  }
+
+  @Test
+  void replaysAWriteThatAddedAColumn() throws Exception {
+    runSql("ALTER TABLE seen DROP COLUMN p");
+    failAfterFirstWrite();
+    appendUnseenRows("seen", "output");
+    assertOutput("2", "3");
+  }
+
+  @Test
+  void completesASecondWriteToTheReadTable() throws Exception {
+    failAfterFirstWrite();
+    appendUnseenRows("seen", "seen");
+    assertThat(queryRows("SELECT id FROM seen")).containsExactlyInAnyOrder("1", "2", "3", "2", "3");
+  }
+
+  @Test
+  void readsTheHeadIfTheMicroBatchHasNoCommit() throws Exception {
+    assertThatThrownBy(() -> appendUnseenRows("absent")).hasStackTraceContaining("absent");
+    runSql("INSERT INTO seen VALUES (2, 'b')");
+    appendUnseenRows("seen", "output");
+    assertOutput("3");
+  }
+
+  @Test
+  void readsTheHeadIfARestoreHasUndoneTheCommit() throws Exception {
+    long version = getVersion("seen");
+    failAfterFirstWrite();
+    catalog.loadTable("seen").restoreVersion(version);
+    runSql("INSERT INTO seen VALUES (2, 'b')");
+    appendUnseenRows("output", "seen");
+    assertOutput("3");
+  }
+
+  @Test
+  void givesTheRemainingWriteTheOriginalRowsAfterAColumnIsDropped() throws Exception {
+    runSql("ALTER TABLE seen ADD COLUMN note STRING");
+    failAfterFirstWrite();
+    runSql("ALTER TABLE seen DROP COLUMN note");
+    appendUnseenRows("seen", "output");
+    assertOutput("2", "3");
+  }
+
+  @Test
+  void givesTheRemainingWriteTheOriginalRowsAfterAReplacement() throws Exception {
+    failAfterFirstWrite();
+    runSql("REPLACE TABLE seen PARTITIONED BY (p) AS TABLE seen");
+    appendUnseenRows("seen", "output");
+    KnownBugs.expectFailure(
+        "streams-foreachbatch-replay-reads-own-commit", () -> assertOutput("2", "3"));
+  }
+
+  private void failAfterFirstWrite() {
+    assertThatThrownBy(() -> appendUnseenRows("seen", "absent")).hasStackTraceContaining("absent");
+    assertThat(queryRows("SELECT id FROM seen")).containsExactlyInAnyOrder("1", "2", "3");
+  }
+
+  private void appendUnseenRows(String... tables) throws Exception {
+    VoidFunction2<Dataset<Row>, Long> appendRows =
+        (rows, epoch) -> {
+          for (int index = 0; index < tables.length; index++) {
+            rows.writeTo(tables[index])
+                .option("writer-id", "write-" + index)
+                .option("batch-number", epoch)
+                .option("mergeSchema", true)
+                .append();
+          }
+        };
+    createWriter(readInput().join(spark.table("seen"), "id", "left_anti"))
+        .foreachBatch(appendRows)
+        .trigger(Trigger.AvailableNow())
+        .start()
+        .awaitTermination();
+  }
+}
