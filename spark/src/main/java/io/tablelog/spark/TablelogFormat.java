@@ -2,6 +2,7 @@ package io.tablelog.spark;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.read.ReadOptions;
 import io.tablelog.spark.session.SparkVersions;
 import java.io.File;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
@@ -165,8 +167,11 @@ public final class TablelogFormat
 
   /** Spark keeps the settings that a catalog had when the session first used it. */
   private static void checkInitializedWarehouse(String catalogName, Path location) {
+    // CatalogManager cannot be called directly: it is a class in Spark 4.1, and an interface in
+    // 4.2.
+    var lookup = SparkSession.active().sessionState().analyzer().CatalogAndIdentifier();
     checkArgument(
-        SparkSession.active().sessionState().catalogManager().catalog(catalogName)
+        lookup.unapply(Seqs.collect(Stream.of(catalogName, location.getName()))).get()._1()
                 instanceof TablelogCatalog catalog
             && catalog
                 .findWarehouseSetting()
