@@ -28,4 +28,14 @@ These reasons come from reading Spark's source.
 - State checkpoint format 2 needs the ids that the tasks report, and a watermark above a stateful operator needs its output. After `ADD JAR` the rule is absent.
 - Two live drivers write the same file names before either commits, so the files, and their checksum files, can come from both.
 
+For the first case, an attempt was built and run. It copied the state files when a replay was planned, and wrote them back when a write found its own commit. The test's function called `count` before its write.
+
+| After the replay | Result |
+|---|---|
+| The query restarts | Correct |
+| The same run continues | A key was emitted twice. Executors keep the replay's state in memory, and do not read the restored files |
+| The replay had failed once between `count` and its write | A key was emitted twice. The next replay copies the files that the failed one wrote |
+
+The attempt was discarded. In the second case, the state in memory would also differ from the stored one, so the output would depend on when an executor reloads it.
+
 Failing a replay whose output differs was rejected, because `dropDuplicates` may legitimately keep another row of the same key.
