@@ -2,6 +2,7 @@ package io.tablelog.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tablelog.testing.KnownBugs;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.spark.sql.api.java.UDF0;
@@ -10,6 +11,7 @@ import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A row change evaluates a nondeterministic value once for each row, as a query does. */
 class NondeterministicAssignmentTest extends SparkFixture {
@@ -78,5 +80,35 @@ class NondeterministicAssignmentTest extends SparkFixture {
       runSql(statement);
       assertThat(queryRows("SELECT string(v) FROM t")).as(statement).containsExactly(expected);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MERGE INTO t USING (%s SELECT c.u AS a, y.u AS b FROM c, c y) s",
+        "%s MERGE INTO t USING (SELECT x.u AS a, y.u AS b FROM c x JOIN c y USING (k)) s",
+        "%s MERGE WITH SCHEMA EVOLUTION INTO t USING (SELECT x.u AS a, y.u AS b, x.k FROM c x JOIN c y ON x.k = y.k) s",
+        "%s, d AS (SELECT u FROM c) MERGE INTO t USING (SELECT c.u AS a, y.u AS b FROM c, d x, d y WHERE x.u <=> y.u) s",
+        "%s, s AS (SELECT min(u) AS a, max(u) AS b FROM (TABLE c UNION ALL TABLE c)) MERGE INTO t USING s",
+        "%s MERGE INTO t USING (SELECT u AS a, (SELECT max(u) FROM c) AS b FROM c) s"
+      })
+  void evaluatesACteOfAMergeSourceOnce(String statement) {
+    runWithRandomCte(statement + " ON true WHEN MATCHED THEN UPDATE SET *");
+    assertThat(queryRows("SELECT a = b FROM t")).containsExactly("true");
+  }
+
+  @Test
+  void evaluatesACteOfSeveralAssignmentsOnce() throws Exception {
+    runWithRandomCte("%s UPDATE t SET a = (SELECT max(u) FROM c), b = (SELECT min(u) FROM c)");
+    KnownBugs.expectFailure(
+        "spark-merge-evaluates-cte-twice",
+        () -> assertThat(queryRows("SELECT a = b FROM t")).containsExactly("true"));
+  }
+
+  private void runWithRandomCte(String statement) {
+    runSql(
+        "CREATE TABLE t AS SELECT 'a' AS a, 'b' AS b",
+        statement.formatted("WITH c AS (SELECT a AS k, uuid() AS u FROM t)"));
+    assertThat(queryRows("SELECT length(a), length(b) FROM t")).containsExactly("36,36");
   }
 }

@@ -20,6 +20,7 @@ final class SessionRules {
         new CheckStatements(),
         new ResolveWriteTargets(),
         new SkipCommittedStatements(),
+        new RestoreSourceCtes(),
         new EvolveSchemas(),
         new CheckOverwriteSchema());
   }
