@@ -1,5 +1,6 @@
 package io.tablelog.spark;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,12 +26,14 @@ class ReplayReadTest extends StreamFixture {
       strings = {
         "TABLE seen",
         "CACHE TABLE seen",
-        "INSERT INTO seen VALUES (2, 'b')",
+        "CALL lake.system.compact('seen', rewrite_all => true)",
+        "ALTER TABLE seen ADD COLUMN z INT; ALTER TABLE seen DROP COLUMN z; ALTER TABLE seen ADD COLUMN y STRUCT<a: INT>",
         "ALTER TABLE seen ADD COLUMN note STRING"
       })
   void givesTheRemainingWriteTheOriginalRows(String statementBeforeRestart) throws Exception {
     failAfterFirstWrite();
-    runSql(statementBeforeRestart, "INSERT INTO input VALUES (3, 'c'), (4, 'd')");
+    runSql(statementBeforeRestart.split(";", -1));
+    runSql("INSERT INTO input VALUES (3, 'c'), (4, 'd')");
     appendUnseenRows("seen", "output");
     assertOutput("2", "3", "4");
     assertThat(queryRows("SELECT id FROM seen WHERE id > 2")).containsExactlyInAnyOrder("3", "4");
@@ -85,6 +88,45 @@ class ReplayReadTest extends StreamFixture {
     appendUnseenRows("seen", "output");
     KnownBugs.expectFailure(
         "streams-foreachbatch-replay-reads-own-commit", () -> assertOutput("2", "3"));
+  }
+
+  @Test
+  void readsTheHeadIfAnotherJobHasChangedItsRows() throws Exception {
+    runSql("INSERT INTO seen VALUES (2, 'b')");
+    assertThatThrownBy(() -> mergeEachRow(1, -1)).hasStackTraceContaining("id=-1");
+    runSql("UPDATE seen SET p = 'changed' WHERE id = 2");
+    mergeEachRow(1, 2);
+    assertThat(queryRows("TABLE seen")).containsExactlyInAnyOrder("1,a+", "2,changed+");
+  }
+
+  @Test
+  void givesTheRemainingWriteTheOriginalRowsAfterACommitOfAnotherJob() throws Exception {
+    failAfterFirstWrite();
+    runSql("INSERT INTO seen VALUES (9, 'b')");
+    appendUnseenRows("seen", "output");
+    KnownBugs.expectFailure(
+        "streams-foreachbatch-replay-reads-own-commit", () -> assertOutput("2", "3"));
+  }
+
+  private void mergeEachRow(int... ids) throws Exception {
+    VoidFunction2<Dataset<Row>, Long> mergeRows =
+        (rows, epoch) -> {
+          for (int id : ids) {
+            checkArgument(id >= 0, "Injected failure for id=%s", id);
+            rows.where("id = " + id)
+                .selectExpr("id", "p || '+' AS p")
+                .createOrReplaceTempView("changes");
+            rows.sparkSession()
+                .sql(
+                    "CALL lake.system.merge('seen', 'changes', 'id', writer_id => 'merge-%s', batch_number => %s)"
+                        .formatted(id, epoch));
+          }
+        };
+    createWriter(readInput().select("id").join(spark.table("seen"), "id"))
+        .foreachBatch(mergeRows)
+        .trigger(Trigger.AvailableNow())
+        .start()
+        .awaitTermination();
   }
 
   private void failAfterFirstWrite() {

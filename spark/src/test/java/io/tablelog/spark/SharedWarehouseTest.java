@@ -199,4 +199,14 @@ class SharedWarehouseTest extends SparkFixture {
         "INSERT INTO other.default.t VALUES (4)");
     assertThat(queryRows("TABLE t")).containsExactly("1");
   }
+
+  @Test
+  void commitsAlthoughTheWarehouseOfAnotherCatalogIsInaccessible() throws IOException {
+    addCatalog("other", directory.resolve("volume/other"));
+    runSql("CREATE TABLE other.default.u (id INT)");
+    Files.move(directory.resolve("volume"), directory.resolve("moved"));
+    Files.createFile(directory.resolve("volume"));
+    runSql("INSERT INTO t VALUES (2)");
+    assertThat(queryRows("TABLE t")).containsExactlyInAnyOrder("1", "2");
+  }
 }

@@ -222,12 +222,32 @@ class WriteOptionsTest extends SparkFixture {
     assertThat(queryRows("TABLE t")).containsExactly("2.7,a");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "STRING | NULL | 1",
+        "ARRAY<BIGINT> | array() | array(1.5)",
+        "MAP<BIGINT, ARRAY<BIGINT>> | map(1, array(2)) | map(1.5, array(2))",
+        "STRUCT<x: BIGINT, y: INT> | named_struct('y', 1Y, 'x', 2) | named_struct('x', 1, 'y', 2.5D)",
+        "DECIMAL(10, 2) | 1.5 | 1.555",
+        "DOUBLE | 1 | 9007199254740993L"
+      })
+  void acceptsOverwriteSchemaOnlyForNarrowerTypes(String type, String narrower, String other) {
+    runSql("CREATE TABLE u (v %s)".formatted(type));
+    createSchemaOverwrite("SELECT %s AS v".formatted(narrower)).save("u");
+    assertThatThrownBy(() -> createSchemaOverwrite("SELECT %s AS v".formatted(other)).save("u"))
+        .hasMessageContaining("use saveAsTable");
+    assertThat(queryRows("TABLE u")).hasSize(1);
+  }
+
   @Test
   void checksOverwriteSchemaInSql() {
     String insert = "INSERT OVERWRITE t WITH ('overwriteSchema' = 'true') ";
     assertThatThrownBy(() -> runSql(insert + "VALUES (2.7D, 'a')"))
         .hasMessageContaining("use saveAsTable");
-    runSql(insert + "VALUES (7, 'a')");
+    runSql(insert + "VALUES (6, 'a')", insert + "PARTITION (p = 'a') VALUES (7)");
     assertThat(queryRows("TABLE t")).containsExactly("7,a");
   }
 

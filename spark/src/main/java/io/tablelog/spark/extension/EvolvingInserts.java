@@ -53,7 +53,7 @@ final class EvolvingInserts {
     return (StructType) copyNames(input, new StructType(columns.toArray(StructField[]::new)));
   }
 
-  private static boolean hasStaticValue(InsertIntoStatement insert, String name) {
+  static boolean hasStaticValue(InsertIntoStatement insert, String name) {
     return insert
         .partitionSpec()
         .exists(entry -> entry._1().equalsIgnoreCase(name) && entry._2().isDefined());

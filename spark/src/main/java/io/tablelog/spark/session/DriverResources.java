@@ -105,7 +105,7 @@ public final class DriverResources extends SparkListener {
         .filter(
             other ->
                 !other.catalogName().equals(catalogName)
-                    && usesLocation(catalogName, other.warehouse().resolveLocation()))
+                    && usesLocation(catalogName, other.warehouse().getResolvedLocation()))
         .map(NamedWarehouse::catalogName)
         .distinct()
         .toList();
@@ -116,7 +116,7 @@ public final class DriverResources extends SparkListener {
         .anyMatch(
             catalog ->
                 catalog.catalogName().equals(catalogName)
-                    && catalog.warehouse().resolveLocation().equals(location));
+                    && catalog.warehouse().getResolvedLocation().equals(location));
   }
 
   @Override

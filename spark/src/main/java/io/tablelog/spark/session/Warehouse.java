@@ -24,10 +24,13 @@ public final class Warehouse {
   /** Each call of {@link #expireHead} stores a new token, which only a later load can remove. */
   private final Map<String, Object> expirationTokens = new ConcurrentHashMap<>();
 
+  private volatile String resolvedLocation;
+
   private Warehouse(Catalog catalog, StorageAccess storage, Duration maxStaleness) {
     this.catalog = catalog;
     this.maxStaleness = maxStaleness;
     this.storage = storage;
+    this.resolvedLocation = catalog.getObjectStore().getLocation("");
   }
 
   static Warehouse openWarehouse(
@@ -85,9 +88,12 @@ public final class Warehouse {
     }
   }
 
-  /** Returns the URI of the warehouse, or its directory without symbolic links. */
-  String resolveLocation() {
-    return TableVersion.resolveLocation(catalog.getObjectStore().getLocation(""));
+  /**
+   * Returns the URI of the warehouse, or its directory with the symbolic links resolved when a
+   * table was last opened.
+   */
+  String getResolvedLocation() {
+    return resolvedLocation;
   }
 
   public void dropTable(String name) {
@@ -117,6 +123,7 @@ public final class Warehouse {
       }
     }
     Table loaded = catalog.loadTable(name);
+    resolvedLocation = TableVersion.resolveLocation(catalog.getObjectStore().getLocation(""));
     Table shared = Objects.requireNonNullElse(tables.putIfAbsent(name, loaded), loaded);
     return new TableVersion(shared, shared.getSnapshot(), storage, false);
   }

@@ -19,6 +19,7 @@ import org.apache.spark.sql.catalyst.expressions.LambdaFunction;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.expressions.NamedLambdaVariable;
+import org.apache.spark.sql.catalyst.expressions.PythonUDF;
 import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
 import org.apache.spark.sql.catalyst.expressions.With;
 import org.apache.spark.sql.types.DataTypes;
@@ -74,11 +75,12 @@ public final class SharedEvaluations {
 
   /**
    * Returns {@code transform(array(struct(value, ...)), v -> expression)[0]}. The other members are
-   * the subqueries of {@code expression}, which a lambda function must not contain.
+   * the subqueries and Python functions of {@code expression}, which a lambda function must not
+   * contain.
    */
   private static Expression bindValue(Expression expression, Expression value) {
     List<Expression> arguments =
-        Stream.concat(Stream.of(value), listSubqueries(expression, value)).toList();
+        Stream.concat(Stream.of(value), listPlannedExpressions(expression, value)).toList();
     Expression struct = CreateStruct.apply(Seqs.collect(arguments.stream()));
     var parameter =
         new NamedLambdaVariable(
@@ -102,12 +104,14 @@ public final class SharedEvaluations {
         false);
   }
 
-  private static Stream<Expression> listSubqueries(Expression node, Expression excluded) {
+  private static Stream<Expression> listPlannedExpressions(Expression node, Expression excluded) {
     if (node == excluded) {
       return Stream.empty();
     }
-    return node instanceof SubqueryExpression || node instanceof InSubquery
+    return node instanceof SubqueryExpression
+            || node instanceof InSubquery
+            || node instanceof PythonUDF
         ? Stream.of(node)
-        : Seqs.stream(node.children()).flatMap(child -> listSubqueries(child, excluded));
+        : Seqs.stream(node.children()).flatMap(child -> listPlannedExpressions(child, excluded));
   }
 }

@@ -62,22 +62,33 @@ public final class PinReplayReads extends Rule<LogicalPlan> {
 
   /**
    * Returns the version before the first commit with which {@code batch} changed rows, if it is
-   * retained.
+   * retained. Returns empty if other work has changed rows since, which a remaining write would
+   * overwrite with values from that version.
    */
   private static Optional<Snapshot> findSnapshotBeforeCommit(TableVersion head, MicroBatch batch) {
     if (!batch.mayPrecedeCommit(head.snapshot().getTimestamp())) {
       return Optional.empty();
     }
     Table table = head.table();
+    long firstOwnVersion = 0;
     for (HistoryEntry entry :
         table.readHistory(findStartVersion(head, batch), head.snapshot().getVersion())) {
-      if (entry.batch().sourceId().equals(batch.getSourceId())
-          && entry.added().fileCount() + entry.removed().fileCount() > 0
+      if (entry.kind() == HistoryEntry.Kind.COMPACTION
+          || entry.added().fileCount() + entry.removed().fileCount() == 0) {
+        continue;
+      }
+      boolean isOwnCommit = entry.batch().sourceId().equals(batch.getSourceId());
+      if (firstOwnVersion > 0 && !isOwnCommit) {
+        return Optional.empty();
+      } else if (firstOwnVersion == 0
+          && isOwnCommit
           && table.findUndoingRestore(entry.version()).isEmpty()) {
-        return Optional.of(table.getSnapshotAt(entry.version() - 1));
+        firstOwnVersion = entry.version();
       }
     }
-    return Optional.empty();
+    return firstOwnVersion == 0
+        ? Optional.empty()
+        : Optional.of(table.getSnapshotAt(firstOwnVersion - 1));
   }
 
   private static long findStartVersion(TableVersion head, MicroBatch batch) {
@@ -100,10 +111,39 @@ public final class PinReplayReads extends Rule<LogicalPlan> {
       var adapted =
           (VersionedTable) ((VersionedTable) current.withVersion(earlier)).withChanges(changes);
       return Optional.of(adapted.getTableVersion())
-          .filter(version -> version.getSchema().getFields().containsAll(fields));
+          .filter(
+              version ->
+                  hasFields(
+                      version.getSchema().getFields(), fields, earlier.getSchema().getFields()));
     } catch (IllegalArgumentException e) {
       // A column was replaced by one with another nested type.
       return Optional.empty();
     }
+  }
+
+  /**
+   * Returns whether {@code adapted} has each of {@code expected}. The id of one that {@code stored}
+   * lacks can differ.
+   */
+  private static boolean hasFields(List<Field> adapted, List<Field> expected, List<Field> stored) {
+    return expected.stream()
+        .allMatch(
+            field -> adapted.stream().anyMatch(candidate -> isSameField(candidate, field, stored)));
+  }
+
+  private static boolean isSameField(Field adapted, Field expected, List<Field> stored) {
+    Optional<Field> original =
+        stored.stream()
+            .filter(field -> field.id() == adapted.id() || field.id() == expected.id())
+            .findFirst();
+    return adapted.name().equals(expected.name())
+        && adapted.nullable() == expected.nullable()
+        && (original.isEmpty() || adapted.id() == expected.id())
+        && SparkSchemas.toSparkType(adapted.type())
+            .equals(SparkSchemas.toSparkType(expected.type()))
+        && hasFields(
+            adapted.type().getChildren(),
+            expected.type().getChildren(),
+            original.map(field -> field.type().getChildren()).orElse(List.of()));
   }
 }
