@@ -92,11 +92,25 @@ class AppendTest extends WarehouseTest {
       assertThatThrownBy(overwrite::commitWithoutBatchId)
           .hasMessageContaining("lacks the partition column 'tag'");
       appendFile(table, copyToDirectory(file, "tag=__HIVE_DEFAULT_PARTITION__"));
-      appendFile(table, copyToDirectory(file, "note=a/tags=b"));
+      appendFile(table, copyToDirectory(file, "note=a/tags=b/%FF=x"));
     }
     appendFile(table, copyToDirectory(writeFile("tagged.csv", "id,tag\n1,new\n"), "tag=sale"));
 
     assertThat(queryRows("SELECT count(*), max(tag) FROM t")).containsExactly(List.of(9L, "new"));
+  }
+
+  @Test
+  void mergesFileWhosePartitionValueIsOnlyInItsPathUnlessItInserts() throws Exception {
+    Table table = createTable("id int, tag string, note string", "tag");
+    Path file = copyToDirectory(writeFile("rows.csv", "id,note\n1,new\n"), "tag=sale");
+    RowSource source = RowSource.ofFiles(List.of(file));
+
+    assertThatThrownBy(engine.mergeRows(table, source, List.of("id"))::commitWithoutBatchId)
+        .hasMessageContaining("lacks the partition column 'tag'");
+    appendRows(table, createRow(1, "sale", "old"));
+    engine.mergeRows(table, source, List.of("id")).commitWithoutBatchId();
+
+    assertThat(queryRows("SELECT * FROM t")).containsExactly(List.of(1, "sale", "new"));
   }
 
   private static Path copyToDirectory(Path file, String directoryName) throws IOException {

@@ -90,6 +90,7 @@ class ImplicitCastTest extends WarehouseTest {
         zip COLLATE NOCASE = 1234
         struct_extract({z: zip}, 'z') = 1234
         n IN [9, '1.4']
+        coalesce([seen_ntz], '[2025-01-15 10:00:00 PM]') IS NULL
         n IN (VALUES (9), ('1.4'))
         n = ANY (ARRAY[9, '1.4'])
         seen::DATE IN [DATE '2019-01-01', '2024-01-01 10:00:00']
@@ -294,6 +295,13 @@ class ImplicitCastTest extends WarehouseTest {
         .hasMessageContaining("expected BOOLEAN");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"UTC+05:30", "BST"})
+  void refusesMisreadZoneArgument(String zone) {
+    assertThatThrownBy(() -> assignValue("n", "n", "seen < seen_ntz AT TIME ZONE '" + zone + "'"))
+        .hasMessageContaining("time zone is ambiguous");
+  }
+
   @Test
   void acceptsComparisonWhoseCastsChangeNothing() {
     List<String> conditions =
@@ -345,6 +353,10 @@ class ImplicitCastTest extends WarehouseTest {
         (n, zip) IN (VALUES (9, '1.5'), ('1.0', trim('1234')))
         coalesce(seen::DATE, '9999-12-31 23:59:59') = '2024-01-01' AND coalesce(zip, '1/2/24 1:00 PM') <> ''
         seen_ntz = strptime('01/01/24', '%d/%m/%y') AND seen > '0015-01-25' AND zip <> '15/01/25'
+        n = 1 AND (1 AND id > 0) AND 1 OR (0 OR n = 7) OR 0
+        seen = TIMESTAMP '2024-01-01 01:00:00' AT TIME ZONE 'CET' AND seen AT TIME ZONE 'UTC' = seen_ntz
+        seen = timezone('Asia/Kolkata', TIMESTAMP '2024-01-01 05:30:00') AND timezone(seen) = 0
+        n = 1 AND coalesce(ids, '[1]') = ids AND coalesce(zip, '[1.5]') = zip
         1 AND (0 OR n = 1 OR false OR NULL OR 1 = 2 OR 0::BOOLEAN) AND id
         """
             .lines()

@@ -52,6 +52,7 @@ final class Upsert extends LocalStatement implements Source {
   private final int[] keptIndexes;
   private final QueryFile sourceFile;
   private final PartialStructs partialStructs;
+  private final Optional<String> insertRefusal;
 
   /** The input's columns that lack a struct member, which a matched row keeps. */
   private final List<Field> partialFields;
@@ -70,6 +71,7 @@ final class Upsert extends LocalStatement implements Source {
       checkArgument(!key.type().isNested(), "Key column '%s' has a nested type", key.name());
     }
     InputRows input = new InputRows(session, definition, source, /* allowsOmissions= */ true);
+    insertRefusal = input.findInsertRefusal();
     Set<Field> presentFields = input.getPresentFields();
     for (Field key : keyFields) {
       checkArgument(presentFields.contains(key), "The input lacks key column '%s'", key.name());
@@ -209,6 +211,9 @@ final class Upsert extends LocalStatement implements Source {
         throw new IllegalArgumentException(
             "Cannot insert the row with the key %s: required column '%s' is missing"
                 .formatted(decodeKey(sourceRow), required.get().name()));
+      }
+      if (insertRefusal.isPresent()) {
+        throw new IllegalArgumentException(insertRefusal.get());
       }
       appendSourceValues(sourceRow, output);
       for (int index : keptIndexes) {

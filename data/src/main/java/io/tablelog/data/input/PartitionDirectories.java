@@ -1,12 +1,12 @@
 package io.tablelog.data.input;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.importing.HivePaths;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** Detects input files whose partition values are in their paths, which only an import reads. */
 public final class PartitionDirectories {
@@ -14,8 +14,18 @@ public final class PartitionDirectories {
 
   /** Refuses a file whose {@code columns} lack a partition column that has a value in its path. */
   public static void checkInput(TableDefinition definition, Input input, Input.Columns columns) {
+    findRefusal(definition, input, columns)
+        .ifPresent(
+            message -> {
+              throw new IllegalArgumentException(message);
+            });
+  }
+
+  /** Returns the error message of {@link #checkInput}, if it would refuse {@code input}. */
+  public static Optional<String> findRefusal(
+      TableDefinition definition, Input input, Input.Columns columns) {
     if (input instanceof JavaInput) {
-      return;
+      return Optional.empty();
     }
     for (Field field : definition.getPartitionFields()) {
       if (columns.present().contains(field)) {
@@ -23,13 +33,13 @@ public final class PartitionDirectories {
       }
       Path path = Path.of(input.getName()).toAbsolutePath().normalize();
       for (Path directory : requireNonNull(path.getParent())) {
-        checkArgument(
-            !HivePaths.hasPartitionValue(directory.toString(), field),
-            "%s lacks the partition column '%s', and only import reads a value from the directory name '%s'; import the directory, load it with Spark, or add the column to the file",
-            input.getName(),
-            field.name(),
-            directory);
+        if (HivePaths.hasPartitionValue(directory.toString(), field)) {
+          return Optional.of(
+              "%s lacks the partition column '%s', and only import reads a value from the directory name '%s'; import the directory, load it with Spark, or add the column to the file"
+                  .formatted(input.getName(), field.name(), directory));
+        }
       }
     }
+    return Optional.empty();
   }
 }

@@ -24,6 +24,7 @@ record ConstantCasts(Session session, NameScope scope) {
       Set.of("age", "date_diff", "datediff", "date_sub", "datesub");
   private static final Set<String> LIST_FUNCTIONS =
       Set.of("list_value", "list_pack", "array_value");
+  private static final Pattern NESTED_VALUE = Pattern.compile("(?s)^\\s*[\\[{].*\\d");
   private static final Pattern FRACTION_OR_TIME = Pattern.compile("[.:]\\d|\\d[eE]");
 
   /** Checks the direct children of {@code node}. */
@@ -36,11 +37,21 @@ record ConstantCasts(Session session, NameScope scope) {
           node.at("/child/literal/text").asText(),
           Ascii.toUpperCase(node.at("/type_expr/type_name").asText()));
     } else if (type.startsWith("CONJUNCTION_")) {
-      node.path("children").valueStream().skip(1).forEach(ConstantCasts::checkLogicalOperand);
+      node.path("children")
+          .valueStream()
+          .skip(1)
+          .forEach(operand -> checkLogicalOperand(operand, type.endsWith("AND")));
     } else if (type.equals("CASE_EXPR")
         || type.equals("OPERATOR_COALESCE")
         || SELECTING_FUNCTIONS.contains(function)) {
       checkTimeTexts(listValues(node), List.of(node));
+      checkTexts(
+          streamCastTexts(listValues(node)).filter(NESTED_VALUE.asPredicate()).toList(),
+          () ->
+              scope.resolveTypes(List.of(node)).stream()
+                  .map(name -> ValueType.parseName(session, name)));
+    } else if (function.equals("timezone") && node.path("arguments").size() == 2) {
+      TimeTextRule.checkZone(session, node.at("/arguments/0/expression/literal/text").asText());
     } else if (DIFFERENCE_FUNCTIONS.contains(function)) {
       List<JsonNode> values = listValues(node);
       checkTimeTexts(values, values.stream().filter(value -> !isStringLiteral(value)).toList());
@@ -56,12 +67,16 @@ record ConstantCasts(Session session, NameScope scope) {
   }
 
   /** DuckDB casts the 2 of {@code id = 1 OR 2} to true. */
-  private static void checkLogicalOperand(JsonNode operand) {
+  private static void checkLogicalOperand(JsonNode operand, boolean isConjunction) {
     String kind = operand.at("/literal/kind").asText();
+    String text = operand.at("/literal/text").asText();
+    // Generated SQL has these in place of false and true, and they select no additional row.
+    boolean addsNoRows =
+        kind.equals("INTEGER") && (text.equals("0") || (isConjunction && text.equals("1")));
     checkArgument(
-        kind.isEmpty() || kind.equals("BOOLEAN") || kind.equals("NULL_LITERAL"),
+        addsNoRows || kind.isEmpty() || kind.equals("BOOLEAN") || kind.equals("NULL_LITERAL"),
         "The literal '%s' follows AND or OR, expected BOOLEAN; to compare with several values, write id IN (1, 2)",
-        operand.at("/literal/text").asText());
+        text);
   }
 
   /** Checks the strings among {@code values} for a cast to the type of each of {@code targets}. */
@@ -96,6 +111,10 @@ record ConstantCasts(Session session, NameScope scope) {
             .filter(
                 text -> FRACTION_OR_TIME.matcher(text).find() || TimeTextRule.mayRefuseText(text))
             .toList();
+    checkTexts(texts, resolveTypes);
+  }
+
+  private void checkTexts(List<String> texts, Supplier<Stream<ValueType>> resolveTypes) {
     if (texts.isEmpty()) {
       return;
     }

@@ -45,16 +45,28 @@ enum TimeTextRule {
   /** Throws {@link IllegalArgumentException} if a rule refuses the cast of {@code text}. */
   static void checkLiteral(Session session, String text, String typeName) {
     for (TimeTextRule rule : listRules(typeName)) {
-      if (rule.pattern.matcher(text).find()) {
-        String condition = rule.formatCondition(Sql.quoteText(text), typeName);
-        checkArgument(
-            session.queryTexts("SELECT '' WHERE " + condition).isEmpty(),
-            "Cannot cast to %s the string '%s', %s",
-            typeName,
-            text,
-            rule.reason);
-      }
+      checkArgument(
+          rule.acceptsText(session, text, typeName),
+          "Cannot cast to %s the string '%s', %s",
+          typeName,
+          text,
+          rule.reason);
     }
+  }
+
+  /** Checks the argument of AT TIME ZONE, where an abbreviation may include its daylight time. */
+  static void checkZone(Session session, String zone) {
+    checkArgument(
+        MISREAD_ZONE.acceptsText(session, "2025-01-01 00:00:00 " + zone, "TIMESTAMPTZ"),
+        "Cannot use AT TIME ZONE '%s', whose time zone is ambiguous or would get another offset; write a name such as Asia/Kolkata",
+        zone);
+  }
+
+  private boolean acceptsText(Session session, String text, String typeName) {
+    return !pattern.matcher(text).find()
+        || session
+            .queryTexts("SELECT '' WHERE " + formatCondition(Sql.quoteText(text), typeName))
+            .isEmpty();
   }
 
   /** Returns a relative clause about the string, with a remedy. */

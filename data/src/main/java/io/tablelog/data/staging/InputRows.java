@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -31,6 +32,7 @@ public final class InputRows {
   private final StagingTable staged;
   private final List<Part> parts = new ArrayList<>();
   private final Map<ParquetLayout, List<Path>> parquetPaths = new LinkedHashMap<>();
+  private Optional<String> insertRefusal = Optional.empty();
 
   private record Part(String name, Input.Columns columns, String query) {}
 
@@ -60,6 +62,8 @@ public final class InputRows {
               : addParquet(((Input.Parquet) input).path());
       if (!allowsOmissions) {
         PartitionDirectories.checkInput(definition, input, part.columns());
+      } else if (insertRefusal.isEmpty()) {
+        insertRefusal = PartitionDirectories.findRefusal(definition, input, part.columns());
       }
       parts.add(part);
     }
@@ -109,6 +113,11 @@ public final class InputRows {
           part.name());
     }
     return first.columns().present();
+  }
+
+  /** Returns the error message for a merge that inserts a row, if it must not. */
+  public Optional<String> findInsertRefusal() {
+    return insertRefusal;
   }
 
   /** Returns the struct members that the rows of each file name and omit. */

@@ -69,7 +69,7 @@ public final class HivePaths {
   public static boolean hasPartitionValue(String directoryName, Field field) {
     String[] parts = directoryName.split("=", 2);
     return parts.length == 2
-        && decodeText(parts[0]).equalsIgnoreCase(field.name())
+        && URLDecoder.decode(escapeLiterals(parts[0]), UTF_8).equalsIgnoreCase(field.name())
         && !isNullText(field.type(), parts[1]);
   }
 
@@ -77,9 +77,13 @@ public final class HivePaths {
     return text.equals(NULL_TEXT) || (type != PrimitiveType.STRING && text.equals("NULL"));
   }
 
-  /** Decodes %XX. Unlike in a form, a plus sign or another percent sign stands for itself. */
+  /** Unlike in a form, a plus sign or a percent sign outside of %XX stands for itself. */
+  private static String escapeLiterals(String text) {
+    return text.replace("+", "%2B").replaceAll("%(?!\\p{XDigit}{2})", "%25");
+  }
+
   private static String decodeText(String text) {
-    String escaped = text.replace("+", "%2B").replaceAll("%(?!\\p{XDigit}{2})", "%25");
+    String escaped = escapeLiterals(text);
     // The decoder replaces malformed UTF-8 with U+FFFD.
     checkArgument(
         !URLDecoder.decode(escaped.replaceAll("(?i)%EF%BF%BD|\uFFFD", "_"), UTF_8)
