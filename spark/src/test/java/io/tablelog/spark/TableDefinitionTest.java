@@ -218,4 +218,15 @@ class TableDefinitionTest extends SparkFixture {
     assertThat(queryRows("SELECT USERID FROM spelled VERSION AS OF " + version))
         .containsExactly("7");
   }
+
+  @Test
+  void readsAnEarlierDataFrameAfterTheCaseOfItsNamesHasChanged() {
+    runSql("CREATE TABLE spelled AS SELECT 1 AS id, named_struct('a', 1, 'b', 1) AS s");
+    var rows = spark.table("spelled");
+    rows.createOrReplaceTempView("earlier");
+    runSql(
+        "REPLACE TABLE spelled AS SELECT n AS ID, named_struct('A', n, 'B', -n) AS S FROM VALUES 2, 3 AS v(n)");
+    assertThat(formatRows(rows.where("id = 2"))).containsExactly("2,[2,-2]");
+    assertThat(queryRows("SELECT s.b FROM earlier WHERE s.a = 3")).containsExactly("-3");
+  }
 }

@@ -13,7 +13,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.OptionalLong;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.execution.vectorized.ColumnVectorUtils;
 import org.apache.spark.sql.execution.vectorized.ConstantColumnVector;
@@ -39,7 +39,7 @@ interface SplitBatches extends Closeable {
     private long remainingRowCount;
 
     Constant(FileReaderFactory scan, DataFile file) {
-      batch = createBatch(scan, column -> createConstant(scan, file, column));
+      batch = createBatch(scan, (name, column) -> createConstant(scan, file, column));
       maxBatchRowCount = scan.request().batchRowCount();
       remainingRowCount = file.getLiveRowCount();
     }
@@ -86,14 +86,16 @@ interface SplitBatches extends Closeable {
               scan.readsPositions());
       this.firstRowId = file.getAttributes().firstRowId();
       this.hasLoadedBatch = reader.resultBatch().numRows() > 0;
-      this.batch = createBatch(scan, column -> createVector(scan, file, column));
+      this.batch = createBatch(scan, (name, column) -> createVector(scan, file, name, column));
     }
 
-    private ColumnVector createVector(FileReaderFactory scan, DataFile file, Field column) {
+    private ColumnVector createVector(
+        FileReaderFactory scan, DataFile file, String requestedName, Field column) {
       if (HiddenColumn.POSITION.isField(column)) {
         return selector.getPositions();
       }
-      var storedIndex = scan.request().columns().getFieldIndex(column.name());
+      // The field's name has another case if it was renamed after the query's analysis.
+      var storedIndex = scan.request().columns().getFieldIndex(requestedName);
       if (storedIndex.isEmpty()) {
         return createConstant(scan, file, column);
       }
@@ -143,11 +145,11 @@ interface SplitBatches extends Closeable {
   }
 
   private static ColumnarBatch createBatch(
-      FileReaderFactory scan, Function<Field, ColumnVector> createVector) {
+      FileReaderFactory scan, BiFunction<String, Field, ColumnVector> createVector) {
     Schema schema = scan.table().definition().getSchema();
     return new ColumnarBatch(
         Arrays.stream(scan.readSchema().fieldNames())
-            .map(name -> createVector.apply(HiddenColumn.resolveField(schema, name)))
+            .map(name -> createVector.apply(name, HiddenColumn.resolveField(schema, name)))
             .toArray(ColumnVector[]::new));
   }
 
