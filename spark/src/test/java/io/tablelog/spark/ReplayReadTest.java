@@ -93,6 +93,7 @@ class ReplayReadTest extends StreamFixture {
   @Test
   void readsTheHeadIfAnotherJobHasChangedItsRows() throws Exception {
     runSql("INSERT INTO seen VALUES (2, 'b')");
+    registerHook(() -> {});
     assertThatThrownBy(() -> mergeEachRow(1, -1)).hasStackTraceContaining("id=-1");
     runSql("UPDATE seen SET p = 'changed' WHERE id = 2");
     mergeEachRow(1, 2);
@@ -108,9 +109,21 @@ class ReplayReadTest extends StreamFixture {
         "streams-foreachbatch-replay-reads-own-commit", () -> assertOutput("2", "3"));
   }
 
+  @Test
+  void validatesTheReadsOfAReplayAgainstLaterCommits() throws Exception {
+    runSql("INSERT INTO seen VALUES (2, 'b')");
+    registerHook(() -> {});
+    assertThatThrownBy(() -> mergeEachRow(1, -1)).hasStackTraceContaining("id=-1");
+    registerHook(runConcurrently("UPDATE seen SET p = 'changed' WHERE id = 2"));
+    assertThatThrownBy(() -> mergeEachRow(1, 2)).hasStackTraceContaining("CommitConflictException");
+    mergeEachRow(1, 2);
+    assertThat(queryRows("TABLE seen")).containsExactlyInAnyOrder("1,a+", "2,changed+");
+  }
+
   private void mergeEachRow(int... ids) throws Exception {
     VoidFunction2<Dataset<Row>, Long> mergeRows =
         (rows, epoch) -> {
+          queryRows("SELECT run_hook(0L)");
           for (int id : ids) {
             checkArgument(id >= 0, "Injected failure for id=%s", id);
             rows.where("id = " + id)

@@ -47,6 +47,10 @@ import scala.jdk.javaapi.OptionConverters;
  * plain append, so the reads have to be found in the query plan.
  */
 public final class ReadSet {
+  /** On a relation with time travel, makes its scans count as reads of this head version. */
+  public static final TreeNodeTag<TableVersion> VALIDATED_VERSION =
+      new TreeNodeTag<>("tablelog.validatedVersion");
+
   private final TableVersion target;
   private final List<Predicate> predicates = new ArrayList<>();
   private final Set<Long> ownVersions = new HashSet<>();
@@ -157,7 +161,7 @@ public final class ReadSet {
               node.expressions().exists(root -> root.exists(ReadSet::describesInputFile));
           if (node instanceof DataSourceV2ScanRelation relation
               && relation.scan() instanceof FileScan scan) {
-            addRead(scan.getVersion(), scan.getPredicate());
+            addRead(getValidatedVersion(relation, scan.getVersion()), scan.getPredicate());
             dependsOnFileLayout |=
                 scan.getVersion().readsHeadOf(target)
                     && scan.readSchema()
@@ -168,7 +172,7 @@ public final class ReadSet {
           } else if (node instanceof DataSourceV2ScanRelation relation
               && relation.scan() instanceof QueryScanBuilder.CountScan count
               && relation.relation().table() instanceof VersionedTable table) {
-            addRead(table.getTableVersion(), count.predicate());
+            addRead(getValidatedVersion(relation, table.getTableVersion()), count.predicate());
           } else if (node instanceof DataSourceV2ScanRelation relation) {
             addPlan(relation.relation());
           } else if (node instanceof DataSourceV2Relation relation
@@ -194,6 +198,11 @@ public final class ReadSet {
     return physical.logicalLink().isEmpty() && physical.children().size() == 1
         ? findOptimizedPlan(physical.children().head())
         : OptionConverters.toJava(physical.logicalLink());
+  }
+
+  private static TableVersion getValidatedVersion(
+      DataSourceV2ScanRelation scan, TableVersion scanned) {
+    return scan.relation().getTagValue(VALIDATED_VERSION).getOrElse(() -> scanned);
   }
 
   private static boolean describesInputFile(Expression node) {

@@ -8,6 +8,7 @@ import io.tablelog.client.Table;
 import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.core.schema.Field;
 import io.tablelog.spark.convert.SparkSchemas;
+import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
@@ -51,12 +52,16 @@ public final class PinReplayReads extends Rule<LogicalPlan> {
       return node;
     }
     var relation = (DataSourceV2Relation) node;
-    // A read with time travel is not validated, as the micro-batch's reads are not after its first
-    // commit.
     return callInterruptibly(() -> findSnapshotBeforeCommit(head, batch))
         .flatMap(
             snapshot -> adaptSchema((VersionedTable) relation.table(), head.travelTo(snapshot)))
-        .map(version -> VersionedTable.pinRelation(relation, version))
+        .map(
+            version -> {
+              LogicalPlan alias = VersionedTable.pinRelation(relation, version);
+              // Only the micro-batch's own commits have changed rows between the two versions.
+              alias.children().head().setTagValue(ReadSet.VALIDATED_VERSION, head);
+              return alias;
+            })
         .orElse(node);
   }
 
