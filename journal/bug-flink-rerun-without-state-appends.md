@@ -15,4 +15,5 @@
   It also refused a second, equal `INSERT` (`SqlTest.appendsEachStatementWithoutCheckpoints`), and a failover after the commit.
 - **Cost:** A job with checkpoints needs a new `writer-id` if it is started anew on purpose, or shares a path or topic and its sink's uid with another job.
 - **Test:** `RerunTest.refusesAStartWithoutStateUntilARestoreHasUndoneEveryBatch` and `recognizesAFileSourceAfterItsOperatorsHaveChanged`, and
-  `StateVersionOneTest.refusesAStartWithoutStateUntilTheJobHasResumed`. `RerunTest.refusesTheRerunOfAChangedJobThatReadsNeitherFilesNorKafka` is expected to fail.
+  `StateVersionOneTest.refusesAStartWithoutStateUntilTheJobHasResumed`. `RerunTest.refusesTheRerunOfAChangedJobThatReadsNeitherFilesNorKafka` and
+  `refusesTheRerunOfASourceBesideOneThatStartsAtTheLatestOffsets` are expected to fail.

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /** The writer id that a job's fingerprint gives to each of its starts without state. */
 record DerivedWriter(Table table, SinkSettings settings, Fingerprint fingerprint) {
   private static final String PREFIX = "flink-";
-  static final String ALIASES_SUFFIX = "-aliases";
+  private static final String ALIASES_SUFFIX = "-aliases";
   private static final String SAME_JOB = "The same job";
   private static final String RESTART_SOURCE_PREFIX = "flink-restart-";
 
@@ -89,10 +89,16 @@ record DerivedWriter(Table table, SinkSettings settings, Fingerprint fingerprint
     return new SinkState(settings.tableId(), runId, BatchId.of(writerId, batchNumber), List.of());
   }
 
-  /** Returns the writer ids that {@link Fingerprint#relatedPrefixes} select, or their aliases. */
+  /** Returns the writer ids of the fingerprint's related inputs, and their aliases. */
   private List<String> listRelatedWriterIds() {
-    return fingerprint.relatedPrefixes().stream()
-        .flatMap(prefix -> table.listWriterIds(PREFIX + prefix).stream())
+    Stream<String> exactIds =
+        fingerprint.relatedHashes().stream()
+            .flatMap(hash -> Stream.of(PREFIX + hash, PREFIX + hash + ALIASES_SUFFIX))
+            .filter(id -> table.findLastBatch(id).isPresent());
+    Stream<String> listedIds =
+        fingerprint.relatedPrefixes().stream()
+            .flatMap(prefix -> table.listWriterIds(PREFIX + prefix).stream());
+    return Stream.concat(exactIds, listedIds)
         .flatMap(
             id ->
                 id.endsWith(ALIASES_SUFFIX)

@@ -86,11 +86,13 @@ final class JobFingerprints {
    * Identifies what a job reads.
    *
    * @param hash covers all {@code inputs}. For serialized operators alone, it is their input's hash
-   * @param relatedPrefixes select the records of jobs that share a source with this one, but no
-   *     input. Flink prunes the sources without partitions, so two runs of one statement can differ
-   *     in that way
+   * @param relatedHashes are inputs of jobs that share a source with this one, but no input. Flink
+   *     prunes the sources without partitions, so two runs of one statement can differ in that way
+   * @param relatedPrefixes select further such inputs, whose hashes are known only in part. They
+   *     need a listing of writer ids, which is empty on a server of an earlier release
    */
-  record Fingerprint(String hash, List<Input> inputs, List<String> relatedPrefixes)
+  record Fingerprint(
+      String hash, List<Input> inputs, List<String> relatedHashes, List<String> relatedPrefixes)
       implements Serializable {}
 
   /**
@@ -139,7 +141,9 @@ final class JobFingerprints {
         String hash = logic.getHash();
         logicHashes.add(hash);
         if (logic.hasValuesClass) {
-          valuesHashes.add(hashValues(writer.getUid(), hash, hashProjections(node, nodes)));
+          for (List<String> projection : hashProjections(node, nodes)) {
+            valuesHashes.add(hashValues(writer.getUid(), hash, projection));
+          }
         } else if (!logic.hasPlaceholderClass) {
           unknownSourceHashes.add(hashValues(writer.getUid(), hash));
         }
@@ -151,7 +155,7 @@ final class JobFingerprints {
             inputs.add(
                 new Input(hashValues(writer.getUid(), name), PartitionRange.of(partitions))));
     if (!hasUnknownSource) {
-      return Optional.of(new Fingerprint(hashInputs(inputs), inputs, List.of()));
+      return Optional.of(new Fingerprint(hashInputs(inputs), inputs, List.of(), List.of()));
     }
     var parameters = new TreeMap<>(stream.getExecutionConfig().getGlobalJobParameters().toMap());
     String jobHash =
@@ -170,6 +174,7 @@ final class JobFingerprints {
         new Fingerprint(
             hashInputs(inputs),
             inputs,
+            List.of(),
             sourceHashes.stream().map(hash -> hash + SINGLE_INPUT_INFIX).toList()));
   }
 
@@ -182,24 +187,30 @@ final class JobFingerprints {
     String hash =
         sourceHashes.isEmpty() ? jobHash : sourceHashes.get(0) + SINGLE_INPUT_INFIX + jobHash;
     // A stored writer id may lack the source's hash.
-    List<String> relatedPrefixes = new ArrayList<>(List.of(jobHash));
-    for (String sourceHash : sourceHashes) {
-      relatedPrefixes.add(sourceHash + DerivedWriter.ALIASES_SUFFIX);
-      relatedPrefixes.add(sourceHash + SHARED_VALUES_INFIX);
-    }
-    return new Fingerprint(hash, List.of(new Input(hash, PartitionRange.ALL)), relatedPrefixes);
+    List<String> relatedHashes = new ArrayList<>(List.of(jobHash));
+    relatedHashes.addAll(sourceHashes);
+    return new Fingerprint(
+        hash,
+        List.of(new Input(hash, PartitionRange.ALL)),
+        relatedHashes,
+        sourceHashes.stream().map(sourceHash -> sourceHash + SHARED_VALUES_INFIX).toList());
   }
 
-  /** Flink may plan VALUES as one constant row, with a generated projection for each real row. */
-  private static List<String> hashProjections(
+  /**
+   * Flink may plan all VALUES of a statement as one constant row, with a generated projection for
+   * each real row. Pruning removes some of them, so each hash is in a list of its own. A {@code
+   * source} without projections has one empty list.
+   */
+  private static List<List<String>> hashProjections(
       Transformation<?> source, List<Transformation<?>> nodes) {
-    return nodes.stream()
-        .filter(node -> node.getInputs().contains(source))
-        .map(JobFingerprints::getLogic)
-        .filter(logic -> logic.getClass().getSimpleName().equals("CodeGenOperatorFactory"))
-        .map(logic -> serializeObject(logic).getHash())
-        .sorted()
-        .toList();
+    List<List<String>> hashes =
+        nodes.stream()
+            .filter(node -> node.getInputs().contains(source))
+            .map(JobFingerprints::getLogic)
+            .filter(logic -> logic.getClass().getSimpleName().equals("CodeGenOperatorFactory"))
+            .map(logic -> List.of(serializeObject(logic).getHash()))
+            .toList();
+    return hashes.isEmpty() ? List.of(List.of()) : hashes;
   }
 
   private static String hashInputs(List<Input> inputs) {

@@ -264,7 +264,7 @@ class RerunTest extends SequenceJobFixture {
   @Test
   void keepsNoLeaseOfTheCommitThatRegistersAJob() {
     var input = new JobFingerprints.Input("input", PartitionRange.ALL);
-    var fingerprint = new JobFingerprints.Fingerprint("job", List.of(input), List.of());
+    var fingerprint = new JobFingerprints.Fingerprint("job", List.of(input), List.of(), List.of());
 
     new DerivedWriter(table, createSink().loadSettings(), fingerprint)
         .startWithoutState(new RunId("run"));
@@ -376,12 +376,64 @@ class RerunTest extends SequenceJobFixture {
         .hasStackTraceContaining("The same job has written");
   }
 
+  /** Returns the fingerprint of a job with only the first source of {@link #loadSequenceWith}. */
+  private static JobFingerprints.Fingerprint computeSequenceFingerprint() {
+    DataStream<Long> ids = createEnvironment(Map.of()).fromSequence(10, 11);
+    return JobFingerprints.computeFingerprint(
+            ids, ids.map(id -> id).uid("sink").getTransformation())
+        .orElseThrow();
+  }
+
+  /** Omits the prefixes, for which a server of an earlier release lists no writer ids. */
+  private void startWithoutListing(JobFingerprints.Fingerprint fingerprint) {
+    var withoutPrefixes =
+        new JobFingerprints.Fingerprint(
+            fingerprint.hash(), fingerprint.inputs(), fingerprint.relatedHashes(), List.of());
+    new DerivedWriter(table, createSink().loadSettings(), withoutPrefixes)
+        .startWithoutState(new RunId("rerun"));
+  }
+
+  @Test
+  void findsAWriterIdWithoutASourceHashByExactLookup() throws Exception {
+    var fingerprint = computeSequenceFingerprint();
+    String formerId = fingerprint.hash().replaceFirst(".*-only-", "flink-");
+    runWithCheckpoints(createSink().setWriterId(formerId), 0, 2);
+
+    assertThatThrownBy(() -> startWithoutListing(fingerprint))
+        .hasStackTraceContaining("as writerId=" + formerId);
+  }
+
+  @Test
+  void findsAJobWithASecondSourceByExactLookup() throws Exception {
+    loadSequenceWith(new DirectorySource(new Path("/s/d=1")));
+
+    assertThatThrownBy(() -> startWithoutListing(computeSequenceFingerprint()))
+        .hasStackTraceContaining("The same job has written");
+  }
+
+  @Test
+  void endsASingleSourceJobThatHasNotCommitted() throws Exception {
+    SinkSettings settings = createSink().loadSettings();
+    RunId firstRun = new RunId("first");
+    SinkState firstState =
+        new DerivedWriter(table, settings, computeSequenceFingerprint())
+            .startWithoutState(firstRun);
+
+    loadSequenceWith(new DirectorySource(new Path("/s/d=1")));
+
+    StateRecovery recovery = new StateRecovery(table, settings, firstRun);
+    KnownBugs.expectFailure(
+        "flink-pruned-job-before-first-commit-doubles-rows",
+        () ->
+            assertThatThrownBy(() -> recovery.recoverState(firstState))
+                .hasStackTraceContaining("has newer batches"));
+    // Distinguishes the bug from a recovery that has failed for another reason.
+    assertThat(recovery.recoverState(firstState).nextBatch()).isEqualTo(firstState.nextBatch());
+  }
+
   @Test
   void recognizesTheSourceOfAResumedJobAfterItHasGainedAnother() throws Exception {
-    DataStream<Long> ids = createEnvironment(Map.of()).fromSequence(10, 11);
-    var fingerprint =
-        JobFingerprints.computeFingerprint(ids, ids.map(id -> id).uid("sink").getTransformation());
-    new DerivedWriter(table, createSink().loadSettings(), fingerprint.orElseThrow())
+    new DerivedWriter(table, createSink().loadSettings(), computeSequenceFingerprint())
         .recordAliases("restored");
     runWithCheckpoints(createSink().setWriterId("restored"), 0, 2);
 
@@ -432,6 +484,20 @@ class RerunTest extends SequenceJobFixture {
   }
 
   @Test
+  void refusesTheRerunOfASourceBesideOneThatStartsAtTheLatestOffsets() throws Exception {
+    var latest = new OffsetSource(new LatestOffsetsInitializer(), Boundedness.BOUNDED);
+    loadSequenceWith(latest);
+
+    KnownBugs.expectFailure(
+        "flink-rerun-without-state-appends",
+        () ->
+            assertThatThrownBy(() -> loadSequenceWith(latest))
+                .hasStackTraceContaining("The same job has written"));
+    // Distinguishes the bug from a rerun that has failed for another reason.
+    assertThat(table.getSnapshot().getRowCount()).isEqualTo(8);
+  }
+
+  @Test
   void acceptsAFailoverOfAReloadAfterAnotherWriterHasAppended() throws Exception {
     try (var append = table.beginAppend()) {
       append.commitBatch(BatchId.of("flink-derived", 0));
@@ -440,7 +506,7 @@ class RerunTest extends SequenceJobFixture {
         new DerivedWriter(
             table,
             createSink().loadSettings(),
-            new JobFingerprints.Fingerprint("derived", List.of(), List.of()));
+            new JobFingerprints.Fingerprint("derived", List.of(), List.of(), List.of()));
     SinkState expected = writer.startWithoutState(new RunId("reload"));
     runWithCheckpoints(createSink(), 0, 2);
 

@@ -440,6 +440,18 @@ class SqlTest extends FlinkFixture {
     assertIdsBelow(4);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesARerunWhosePrunedBranchHasOtherValues(boolean hasBranchInFirstRun) throws Exception {
+    String query =
+        "SELECT CAST(0 AS BIGINT) UNION ALL SELECT s.id FROM second_ids s"
+            + " JOIN (VALUES (CAST(2 AS BIGINT)), (3)) AS v(id) ON s.id = v.id WHERE %b";
+    insertWithCheckpoints(query.formatted(hasBranchInFirstRun));
+
+    assertThatThrownBy(() -> insertWithCheckpoints(query.formatted(!hasBranchInFirstRun)))
+        .hasStackTraceContaining("The same job has written");
+  }
+
   @Test
   void acceptsARerunWithASecondSourceAfterARestore() throws Exception {
     insertUnion("first_ids", false);
