@@ -16,6 +16,7 @@ import io.tablelog.jobs.Job;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.parquet.format.ParquetFooter;
 import io.tablelog.parquet.format.WriterProfile;
+import io.tablelog.testing.KnownBugs;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -118,6 +119,19 @@ class ForeignFileTest extends WarehouseTest {
     assertThat(queryRows("SELECT count(*), count(" + column + ") FROM t"))
         .containsExactly(List.of(10L, 10L));
     assertThat(matches).containsExactly(List.of(10L));
+  }
+
+  @Test
+  void matchesOnlyNullsInQueriedFileWithHeaderStatistics() throws Exception {
+    String path = quoteText(copyFixture("page-statistics").toString());
+    assertThat(queryRows("SELECT count(id), count(note) FROM " + path))
+        .containsExactly(List.of(20L, 10L));
+
+    List<List<Object>> matches = queryRows("SELECT count(id) FROM " + path + " WHERE note IS NULL");
+
+    KnownBugs.expectFailure(
+        "rows-file-query-matches-strings-as-null",
+        () -> assertThat(matches).containsExactly(List.of(10L)));
   }
 
   @Test

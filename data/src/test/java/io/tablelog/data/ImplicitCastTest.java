@@ -145,6 +145,7 @@ class ImplicitCastTest extends WarehouseTest {
         SELECT k FROM $file a WHERE len([x FOR x IN [a.z] IF x = $value]) > 0
         SELECT k FROM $file GROUP BY k HAVING len(list_filter(list(z), lambda x: x = $value)) > 0
         SELECT k FROM (SELECT k, count(z) AS z FROM $file GROUP BY k HAVING bool_or(z = $value))
+        SELECT k FROM (SELECT k, z AS q FROM $file q GROUP BY ALL HAVING q.z = $value)
         WITH c AS (FROM $file) SELECT k FROM (WITH c AS (SELECT k, z::INT AS z FROM c WHERE z = $value) FROM c)
         WITH c AS (FROM $file), d AS (FROM c WHERE z = $value) SELECT k FROM d WHERE k > 0.5
         SELECT k FROM $file PIVOT (count(*) FOR z IN ($value AS b) GROUP BY k) WHERE b > 0
@@ -300,6 +301,21 @@ class ImplicitCastTest extends WarehouseTest {
   void refusesMisreadZoneArgument(String zone) {
     assertThatThrownBy(() -> assignValue("n", "n", "seen < seen_ntz AT TIME ZONE '" + zone + "'"))
         .hasMessageContaining("time zone is ambiguous");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "([NULL, '2024-01-01 %s']::TIMESTAMP[])[2]",
+        "(ARRAY[['2024-01-01 %s']]::TIMESTAMP[1][])[1][1]",
+        "('[NULL, 2024-01-01 %s]'::TIMESTAMP[])[2]",
+        "({a: '1:00 PM', B: '2024-01-01 %s'}::STRUCT(b TIMESTAMP, a VARCHAR)).b"
+      })
+  void checksTimeSuffixInCastToNestedType(String format) {
+    assertThatThrownBy(() -> assignValue("n", "n", "seen_ntz = " + format.formatted("10:00:00 PM")))
+        .hasMessageContaining("suffix would be dropped");
+    SoftAssertions.assertSoftly(
+        softly -> assertSelectsFirstRow(softly, "seen_ntz = " + format.formatted("00:00:00")));
   }
 
   @Test

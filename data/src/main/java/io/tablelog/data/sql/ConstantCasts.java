@@ -32,10 +32,7 @@ record ConstantCasts(Session session, NameScope scope) {
     String type = node.path("type").asText();
     String function = Ascii.toLowerCase(node.path("function_name").asText());
     if (type.equals("OPERATOR_CAST")) {
-      TimeTextRule.checkLiteral(
-          session,
-          node.at("/child/literal/text").asText(),
-          Ascii.toUpperCase(node.at("/type_expr/type_name").asText()));
+      checkCast(node.path("child"), node.path("type_expr"));
     } else if (type.startsWith("CONJUNCTION_")) {
       node.path("children")
           .valueStream()
@@ -57,13 +54,50 @@ record ConstantCasts(Session session, NameScope scope) {
       checkTimeTexts(values, values.stream().filter(value -> !isStringLiteral(value)).toList());
     } else if (type.equals("EXPRESSION_LIST")) {
       checkValuesClause(node);
-    } else if (type.equals("ARRAY_CONSTRUCTOR") || LIST_FUNCTIONS.contains(function)) {
+    } else if (isListConstructor(node)) {
       checkElements(
           listValues(node),
           () ->
               scope.resolveTypes(List.of(node)).stream()
                   .map(name -> ValueType.parseName(session, name).getChild("element")));
     }
+  }
+
+  /** Checks an explicit cast of a literal, or of a list or struct of literals. */
+  private void checkCast(JsonNode value, JsonNode type) {
+    if (isListConstructor(value)) {
+      listValues(value).forEach(element -> checkCast(element, type.at("/children/0")));
+    } else if (value.path("function_name").asText().equals("struct_pack")) {
+      for (JsonNode member : value.path("arguments")) {
+        for (JsonNode memberType : type.path("children")) {
+          if (Ascii.equalsIgnoreCase(
+              member.path("name").asText(), memberType.path("alias").asText())) {
+            checkCast(member.path("expression"), memberType);
+          }
+        }
+      }
+    } else if (isStringLiteral(value)) {
+      checkTextCast(value.at("/literal/text").asText(), type);
+    }
+  }
+
+  private void checkTextCast(String text, JsonNode type) {
+    String typeName = Ascii.toUpperCase(type.path("type_name").asText());
+    if (typeName.equals("LIST") || typeName.equals("ARRAY")) {
+      session
+          .queryRows(
+              "FROM unnest(TRY_CAST(%s AS VARCHAR[])) AS u(v) WHERE v IS NOT NULL"
+                  .formatted(Sql.quoteText(text)),
+              row -> row.getString(1))
+          .forEach(element -> checkTextCast(element, type.at("/children/0")));
+    } else {
+      TimeTextRule.checkLiteral(session, text, typeName);
+    }
+  }
+
+  private static boolean isListConstructor(JsonNode node) {
+    return node.path("type").asText().equals("ARRAY_CONSTRUCTOR")
+        || LIST_FUNCTIONS.contains(Ascii.toLowerCase(node.path("function_name").asText()));
   }
 
   /** DuckDB casts the 2 of {@code id = 1 OR 2} to true. */

@@ -90,10 +90,21 @@ record NameScope(
       return;
     }
     if (node.path("column_names") instanceof ArrayNode names) {
-      names.insert(0, SELECT_LIST);
+      if (names.size() == 1 || !hasTableName(query.path("from_table"), alias)) {
+        names.insert(0, SELECT_LIST);
+      }
     } else {
       node.forEach(child -> qualifyAlias(query, child, alias));
     }
+  }
+
+  private static boolean hasTableName(JsonNode table, String name) {
+    String alias = table.path("alias").asText();
+    if (alias.isEmpty() && table.has("left")) {
+      return hasTableName(table.path("left"), name) || hasTableName(table.path("right"), name);
+    }
+    return Ascii.equalsIgnoreCase(
+        alias.isEmpty() ? table.path("table_name").asText() : alias, name);
   }
 
   private static boolean usesName(JsonNode node, String name) {
