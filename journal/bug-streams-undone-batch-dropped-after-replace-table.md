@@ -6,4 +6,4 @@
 - **Fix:** Both follow the same restores.
 - **Cost:** None.
 - **Test:** `StreamRecoveryTest.refusesReplayThatRestoreUndidBeforeAReplacement`.
-- **Also:** The simulation required the former answer, and seed 902 failed. Its check now applies the rule of `undone` to both.
+- **Also:** The simulation required the former answer, and seed 902 failed. Its check now applies the rule of `undone` to both. A model that did not write this change read it, and found it as strict.
