@@ -82,7 +82,10 @@ record DerivedWriter(Table table, SinkSettings settings, Fingerprint fingerprint
                           endedIds.add(id);
                         }));
       }
-      if (!formerRuns.isEmpty() || !unknownRuns.isEmpty() || !endedIds.isEmpty()) {
+      if (fingerprint.requiresInitialBatch()
+          || !formerRuns.isEmpty()
+          || !unknownRuns.isEmpty()
+          || !endedIds.isEmpty()) {
         commitEmptyBatch(table, BatchId.of(writerId, batchNumber++).withSourceId(sourceId));
       }
     }

@@ -90,9 +90,15 @@ final class JobFingerprints {
    *     prunes the sources without partitions, so two runs of one statement can differ in that way
    * @param relatedPrefixes select further such inputs, whose hashes are known only in part. They
    *     need a listing of writer ids, which is empty on a server of an earlier release
+   * @param requiresInitialBatch whether only a batch of the job's writer id records its source. It
+   *     is false for VALUES, because Flink plans all statements without rows as equal VALUES
    */
   record Fingerprint(
-      String hash, List<Input> inputs, List<String> relatedHashes, List<String> relatedPrefixes)
+      String hash,
+      List<Input> inputs,
+      List<String> relatedHashes,
+      List<String> relatedPrefixes,
+      boolean requiresInitialBatch)
       implements Serializable {}
 
   /**
@@ -155,14 +161,15 @@ final class JobFingerprints {
             inputs.add(
                 new Input(hashValues(writer.getUid(), name), PartitionRange.of(partitions))));
     if (!hasUnknownSource) {
-      return Optional.of(new Fingerprint(hashInputs(inputs), inputs, List.of(), List.of()));
+      return Optional.of(new Fingerprint(hashInputs(inputs), inputs, List.of(), List.of(), false));
     }
     var parameters = new TreeMap<>(stream.getExecutionConfig().getGlobalJobParameters().toMap());
     String jobHash =
         hashValues(writer.getUid(), partitionsByName.keySet(), logicHashes, parameters);
     List<String> sourceHashes = List.copyOf(Sets.union(unknownSourceHashes, valuesHashes));
     if (inputs.isEmpty() && (sourceCount == 1 || unknownSourceHashes.isEmpty())) {
-      return Optional.of(createSingleInputFingerprint(jobHash, sourceHashes));
+      return Optional.of(
+          createSingleInputFingerprint(jobHash, sourceHashes, !unknownSourceHashes.isEmpty()));
     }
     inputs.add(new Input(jobHash, PartitionRange.ALL));
     // The hash of all operators changes with any one source.
@@ -175,7 +182,8 @@ final class JobFingerprints {
             hashInputs(inputs),
             inputs,
             List.of(),
-            sourceHashes.stream().map(hash -> hash + SINGLE_INPUT_INFIX).toList()));
+            sourceHashes.stream().map(hash -> hash + SINGLE_INPUT_INFIX).toList(),
+            false));
   }
 
   /**
@@ -183,7 +191,7 @@ final class JobFingerprints {
    * empty commit. Two such jobs differ if their operators do.
    */
   private static Fingerprint createSingleInputFingerprint(
-      String jobHash, List<String> sourceHashes) {
+      String jobHash, List<String> sourceHashes, boolean requiresInitialBatch) {
     String hash =
         sourceHashes.isEmpty() ? jobHash : sourceHashes.get(0) + SINGLE_INPUT_INFIX + jobHash;
     // A stored writer id may lack the source's hash.
@@ -193,7 +201,8 @@ final class JobFingerprints {
         hash,
         List.of(new Input(hash, PartitionRange.ALL)),
         relatedHashes,
-        sourceHashes.stream().map(sourceHash -> sourceHash + SHARED_VALUES_INFIX).toList());
+        sourceHashes.stream().map(sourceHash -> sourceHash + SHARED_VALUES_INFIX).toList(),
+        requiresInitialBatch);
   }
 
   /**

@@ -147,8 +147,8 @@ class RerunTest extends SequenceJobFixture {
       long versionBeforeRun = table.getSnapshot().getVersion();
       runWithCheckpoints(createSink(), 4, 2);
       assertRerunRefused(4);
-      // A later run starts with an empty batch.
-      table.restoreVersion(versionBeforeRun + 1 + runIndex);
+      // Each run starts with an empty batch, so this keeps its first batch with rows.
+      table.restoreVersion(versionBeforeRun + 2);
       assertRerunRefused(4);
       table.restoreVersion(versionBeforeRun);
     }
@@ -264,7 +264,8 @@ class RerunTest extends SequenceJobFixture {
   @Test
   void keepsNoLeaseOfTheCommitThatRegistersAJob() {
     var input = new JobFingerprints.Input("input", PartitionRange.ALL);
-    var fingerprint = new JobFingerprints.Fingerprint("job", List.of(input), List.of(), List.of());
+    var fingerprint =
+        new JobFingerprints.Fingerprint("job", List.of(input), List.of(), List.of(), false);
 
     new DerivedWriter(table, createSink().loadSettings(), fingerprint)
         .startWithoutState(new RunId("run"));
@@ -388,7 +389,11 @@ class RerunTest extends SequenceJobFixture {
   private void startWithoutListing(JobFingerprints.Fingerprint fingerprint) {
     var withoutPrefixes =
         new JobFingerprints.Fingerprint(
-            fingerprint.hash(), fingerprint.inputs(), fingerprint.relatedHashes(), List.of());
+            fingerprint.hash(),
+            fingerprint.inputs(),
+            fingerprint.relatedHashes(),
+            List.of(),
+            false);
     new DerivedWriter(table, createSink().loadSettings(), withoutPrefixes)
         .startWithoutState(new RunId("rerun"));
   }
@@ -421,14 +426,8 @@ class RerunTest extends SequenceJobFixture {
 
     loadSequenceWith(new DirectorySource(new Path("/s/d=1")));
 
-    StateRecovery recovery = new StateRecovery(table, settings, firstRun);
-    KnownBugs.expectFailure(
-        "flink-pruned-job-before-first-commit-doubles-rows",
-        () ->
-            assertThatThrownBy(() -> recovery.recoverState(firstState))
-                .hasStackTraceContaining("has newer batches"));
-    // Distinguishes the bug from a recovery that has failed for another reason.
-    assertThat(recovery.recoverState(firstState).nextBatch()).isEqualTo(firstState.nextBatch());
+    assertThatThrownBy(() -> new StateRecovery(table, settings, firstRun).recoverState(firstState))
+        .hasStackTraceContaining("has newer batches");
   }
 
   @Test
@@ -506,7 +505,7 @@ class RerunTest extends SequenceJobFixture {
         new DerivedWriter(
             table,
             createSink().loadSettings(),
-            new JobFingerprints.Fingerprint("derived", List.of(), List.of(), List.of()));
+            new JobFingerprints.Fingerprint("derived", List.of(), List.of(), List.of(), false));
     SinkState expected = writer.startWithoutState(new RunId("reload"));
     runWithCheckpoints(createSink(), 0, 2);
 
