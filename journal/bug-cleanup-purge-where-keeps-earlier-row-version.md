@@ -4,5 +4,5 @@
 - **Symptom:** After an update set `status = 'closed'` and a delete removed those rows, `purge --where "status = 'closed'"` was complete while a live file held the row's other values behind its deletion vector.
 - **Cause:** The rewrite, the search for deleted values and the list of imported files all selected files by their statistics. Those of the file with the earlier version did not match.
 - **Fix:** `RowVersionSearch` follows the log backwards, from each new file that may match to the files that its commit removed, through further updates, compactions and restores. Their removals count for completeness, and imported ones are named. If one is live, or a restore adds deleted rows during the purge, the rewrite drops its filter.
-- **Cost:** A filtered purge scans the head's file list and reads the objects with garbage once more, also redacted ones back to the oldest relevant vector. It may rewrite every file with deleted rows. A redacted update has no statistics and counts as a match, so on a table with continuous updates a later purge can report another retention period.
+- **Cost:** A filtered purge scans the head's file list and reads the objects with garbage once more, also redacted ones back to the oldest relevant vector. It may rewrite every file with deleted rows. It caused two regressions, beside [updates](bug-cleanup-purge-where-never-complete-beside-updates.md) and [merges](bug-cleanup-purge-where-never-complete-beside-merges.md).
 - **Test:** The four tests of `PurgeTest` with `RowVersion` in their names. `rewritesNoFileForAnUpdateOfOtherRows` and `rewritesNoFileForARedactedDeleteOfOtherRows` check that the filter still limits the work.

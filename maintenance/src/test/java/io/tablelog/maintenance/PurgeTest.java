@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
 import io.tablelog.client.Append;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.Change;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.cleanup.CleanupOptions;
@@ -24,6 +25,7 @@ import io.tablelog.jobs.compaction.CompactionScope;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
+import io.tablelog.testing.KnownBugs;
 import io.tablelog.testing.ObjectText;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -45,6 +47,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -216,6 +219,90 @@ class PurgeTest extends WarehouseTest {
 
     assertThat(result.complete()).isTrue();
     assertThat(result.rewrittenFileCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void completesBesideRedactedUpdatesOfOtherRows(boolean isPartitioned, boolean isUpdatedAgain)
+      throws Exception {
+    startPurgeOfClosedUser(isPartitioned);
+    updateStatus(1, "blocked");
+    expireAndRedactLog();
+    if (isUpdatedAgain) {
+      updateStatus(1, "active");
+    }
+
+    assertCompleteWithoutRewrite();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void completesBesideAMergeThatInsertsMatchingRows(boolean isPartitioned, boolean isRedacted)
+      throws Exception {
+    startPurgeOfClosedUser(isPartitioned);
+    mergeUsers(List.of(1, "changed", "active"), List.of(1000, "user", "closed"));
+    if (isRedacted) {
+      expireAndRedactLog();
+    } else {
+      clockOffset = Duration.ofDays(8);
+    }
+
+    assertCompleteWithoutRewrite();
+  }
+
+  @Test
+  void completesBesideTwoRedactedUpdatesOfOneOtherRow() throws Exception {
+    startPurgeOfClosedUser(/* isPartitioned= */ true);
+    updateStatus(1, "blocked");
+    updateStatus(1, "active");
+    expireAndRedactLog();
+
+    PurgeResult result = purgeUsers(IS_CLOSED, CleanupOptions.DEFAULT);
+
+    assertThat(listKeysWithSecret()).isEmpty();
+    KnownBugs.expectFailure(
+        "cleanup-purge-where-incomplete-after-repeated-updates",
+        () -> assertThat(result.complete()).isTrue());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void erasesTheRowVersionBeforeAMergeAndACompaction(
+      boolean isMergeRedacted, boolean isDeleteRedacted) throws Exception {
+    appendActiveUsers();
+    mergeUsers(List.of(0, SECRET, "closed"), List.of(1000, "user", "closed"));
+    compactFiles(IS_CLOSED);
+    if (isMergeRedacted) {
+      expireAndRedactLog();
+    }
+    engine.deleteRows(users, "id = 0").commitWithoutBatchId();
+    if (isDeleteRedacted) {
+      expireAndRedactLog();
+    }
+
+    assertThat(purgeUsers(IS_CLOSED, NO_RETENTION).complete()).isTrue();
+
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void erasesTheRowVersionBeforeAnUpdateWithoutADelete(boolean isCompacted, boolean isRedacted)
+      throws Exception {
+    appendActiveUsers();
+    engine
+        .updateRows(users, Map.of("status", "'closed'", "email", "NULL"), "id = 0")
+        .commitWithoutBatchId();
+    if (isCompacted) {
+      compactFiles(IS_CLOSED);
+    }
+    if (isRedacted) {
+      expireAndRedactLog();
+    }
+
+    assertThat(purgeUsers(IS_CLOSED, NO_RETENTION).complete()).isTrue();
+
+    assertThat(listKeysWithSecret()).isEmpty();
   }
 
   @Test
@@ -575,11 +662,41 @@ class PurgeTest extends WarehouseTest {
     return source.getObjectStore().getObject(file.getPhysicalPath()).join().orElseThrow().bytes();
   }
 
-  private void appendActiveUsers() {
+  private void startPurgeOfClosedUser(boolean isPartitioned) throws InterruptedException {
+    appendActiveUsers(isPartitioned ? new String[] {"status"} : new String[0]);
+    mergeUsers(List.of(0, SECRET, "closed"), List.of(999, "user", "closed"));
+    engine.deleteRows(users, "id = 0").commitWithoutBatchId();
+    assertThat(purgeUsers(IS_CLOSED, CleanupOptions.DEFAULT).complete()).isFalse();
+  }
+
+  private void assertCompleteWithoutRewrite() throws InterruptedException {
+    PurgeResult result = purgeUsers(IS_CLOSED, CleanupOptions.DEFAULT);
+    assertThat(result.complete()).isTrue();
+    assertThat(result.rewrittenFileCount()).isZero();
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  private void expireAndRedactLog() {
+    clockOffset = clockOffset.plusDays(8);
+    catalog.cleanupTable("users", CleanupOptions.DEFAULT.withErasesNow(true));
+    long version = users.getSnapshot().getVersion();
+    assertThat(users.readChanges(version - 1, version, Predicates.alwaysTrue()))
+        .singleElement()
+        .matches(Change::isRedacted);
+  }
+
+  private void mergeUsers(List<?> first, List<?> second) {
+    engine
+        .mergeRows(users, RowSource.ofRows(List.of(first, second)), List.of("id"))
+        .commitWithoutBatchId();
+  }
+
+  private void appendActiveUsers(String... partitionColumns) {
     catalog = openCatalog(Catalog.builder().setObjectStore(store), clock);
     users =
         catalog.createTable(
-            "users", TableDefinition.parseText("id int, email string, status string"));
+            "users",
+            TableDefinition.parseText("id int, email string, status string", partitionColumns));
     engine
         .appendRows(
             users,

@@ -5,15 +5,19 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
+import io.tablelog.core.checkpoint.Baselines;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileRedaction;
 import io.tablelog.core.file.StatisticsSelection;
+import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.FileSet;
+import io.tablelog.core.index.FileIndex;
 import io.tablelog.core.index.FileSets;
 import io.tablelog.core.log.LogFile;
+import io.tablelog.core.part.PartStore;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +29,9 @@ import java.util.stream.Collectors;
  * Finds the files that may hold earlier versions of the rows that match a filter. An update can
  * change the filtered columns, so the statistics of those files need not match. The search follows
  * the log backwards, from the files that an entry adds to those that it removes.
+ *
+ * <p>An added file starts such a path if a matching row of it may have been deleted later, or if
+ * its matching rows cannot all be inserts.
  */
 final class RowVersionSearch {
   /** A file that log object {@code sequence} removes, or else a file of the head. */
@@ -53,7 +60,20 @@ final class RowVersionSearch {
   /** The content hashes of files with a restored vector, which any earlier entry may have set. */
   private final Set<Long> restoredHashes = new HashSet<>();
 
+  /** The content hashes of the files with a matching row that a later entry may have deleted. */
+  private final Set<Long> deletedMatchHashes = new HashSet<>();
+
+  /** The content hashes of the baseline's files that have deleted rows and cannot match. */
+  private final Set<Long> unmatchedHashes = new HashSet<>();
+
+  /**
+   * The content hashes of the baseline's files in which every row matches, and of the compaction
+   * inputs from which those derive.
+   */
+  private final Set<Long> fullyMatchedHashes = new HashSet<>();
+
   private boolean hasReachedCreation;
+  private boolean hasScannedBaseline;
 
   RowVersionSearch(BacklogReader reader, BoundPredicate filter, Consumer<FileReference> visitor) {
     this.reader = reader;
@@ -89,9 +109,53 @@ final class RowVersionSearch {
     if (object.getSequence() <= erasedSequence && pendingReferences.isEmpty()) {
       return completedFuture(false);
     }
-    return CleanupContext.runInOrder(
-            Lists.reverse(object.getEntries()), entry -> visitEntry(object, entry))
+    return (object.body().hasRedaction() ? scanBaselineOnce() : completedFuture(null))
+        .thenCompose(
+            unused ->
+                CleanupContext.runInOrder(
+                    Lists.reverse(object.getEntries()), entry -> visitEntry(object, entry)))
         .thenApply(unused -> !hasReachedCreation);
+  }
+
+  /** The baseline has the partition values and statistics that redacted log objects lack. */
+  private CompletableFuture<Void> scanBaselineOnce() {
+    Baseline baseline = reader.head().getHeader().getErasure().getBaseline();
+    if (hasScannedBaseline || baseline.getVersion() <= reader.head().getHeader().getIncarnation()) {
+      return completedFuture(null);
+    }
+    hasScannedBaseline = true;
+    PartStore parts = reader.engine().getParts();
+    return Baselines.readManifest(baseline.getManifest(), parts)
+        .thenCompose(
+            manifest ->
+                FileIndex.openIndex(parts, manifest.getFiles())
+                    .visitFiles(
+                        StatisticsSelection.of(filter.getFieldIds()), this::visitBaselineFile));
+  }
+
+  private void visitBaselineFile(DataFile file) {
+    long hash = FileRedaction.getContentHash(file);
+    if (filter.mustMatch(file)) {
+      fullyMatchedHashes.add(hash);
+    } else if (!filter.mayMatch(file)) {
+      // A removal may have omitted the statistics that exclude the file.
+      deletedMatchHashes.remove(hash);
+      if (file.getDeletedRowCount() > 0) {
+        unmatchedHashes.add(hash);
+      }
+    }
+  }
+
+  private boolean mayMatch(LogFile object, DataFile file) {
+    return object.body().hasRedaction()
+        ? !unmatchedHashes.contains(FileRedaction.getContentHash(file))
+        : filter.mayMatch(file);
+  }
+
+  private boolean isFullyMatched(LogFile object, DataFile file) {
+    return object.body().hasRedaction()
+        ? fullyMatchedHashes.contains(FileRedaction.getContentHash(file))
+        : filter.mustMatch(file);
   }
 
   private CompletableFuture<Void> visitEntry(LogFile object, Entry entry) {
@@ -109,7 +173,11 @@ final class RowVersionSearch {
   private boolean mayAffectSearch(DataChange change) {
     return switch (change.getKind()) {
       case RESTORE -> true;
-      case COMPACTION -> change.getRemoved().getDeletedRowCount() > 0 || !sourceHashes.isEmpty();
+      case COMPACTION ->
+          change.getRemoved().getDeletedRowCount() > 0
+              || !sourceHashes.isEmpty()
+              || !deletedMatchHashes.isEmpty()
+              || !fullyMatchedHashes.isEmpty();
       default -> change.getRemoved().getFileCount() > 0;
     };
   }
@@ -118,7 +186,9 @@ final class RowVersionSearch {
       LogFile object, DataChange.Kind kind, List<DataFile> added, List<DataFile> removed) {
     Set<Long> removedHashes =
         removed.stream().map(FileRedaction::getContentHash).collect(Collectors.toSet());
-    boolean movesSelectedRows = false;
+    boolean addsSource = false;
+    boolean addsDeletedMatch = false;
+    long matchingRowCount = 0;
     // A rewrite puts the rows that a concurrent statement has deleted in its output's vector.
     Set<FileReference> outputReferences = new HashSet<>();
     for (DataFile file : added) {
@@ -132,13 +202,24 @@ final class RowVersionSearch {
       } else if (file.getDeletedRowCount() > 0) {
         outputReferences.addAll(pendingReferences.removeAll(hash));
       }
-      movesSelectedRows |=
-          sourceHashes.contains(hash)
-              || (kind != DataChange.Kind.COMPACTION
-                  && (object.body().hasRedaction() || filter.mayMatch(file)));
+      addsSource |= sourceHashes.contains(hash);
+      addsDeletedMatch |=
+          (deletedMatchHashes.contains(hash) || file.getDeletedRowCount() > 0)
+              && mayMatch(object, file);
+      matchingRowCount += isFullyMatched(object, file) ? file.getLiveRowCount() : 0;
     }
+    boolean isCompaction = kind == DataChange.Kind.COMPACTION;
+    long insertedRowCount = Math.max(0, countLiveRows(added) - countLiveRows(removed));
+    boolean movesSelectedRows =
+        addsSource || (!isCompaction && (addsDeletedMatch || matchingRowCount > insertedRowCount));
     for (DataFile file : removed) {
       long hash = FileRedaction.getContentHash(file);
+      if ((!isCompaction || addsDeletedMatch) && mayMatch(object, file)) {
+        deletedMatchHashes.add(hash);
+      }
+      if (isCompaction && matchingRowCount > 0 && object.body().hasRedaction()) {
+        fullyMatchedHashes.add(hash);
+      }
       if (object.getSequence() > erasedSequence) {
         pendingReferences.put(
             hash, new FileReference(file.getPhysicalPath(), object.getSequence()));
@@ -153,6 +234,10 @@ final class RowVersionSearch {
         pendingReferences.removeAll(hash);
       }
     }
+  }
+
+  private static long countLiveRows(List<DataFile> files) {
+    return files.stream().mapToLong(DataFile::getLiveRowCount).sum();
   }
 
   private CompletableFuture<List<DataFile>> loadFiles(FileSet files) {
