@@ -59,7 +59,7 @@ class SimulationTest {
    * if clients ignore the uptime.
    */
   @ParameterizedTest
-  @ValueSource(longs = {117, 172, 214})
+  @ValueSource(longs = {107, 117, 172, 214})
   void keepsItsThroughputOnOverloadSeedsThatFailed(long seed) {
     assertThatCode(new OverloadSimulation(seed, /* resetsConnections= */ false)::runSimulation)
         .doesNotThrowAnyException();

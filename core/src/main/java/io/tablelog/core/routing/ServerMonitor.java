@@ -375,12 +375,15 @@ final class ServerMonitor {
     recordAnswer();
   }
 
-  /** Notifies the watchers if the server has restarted since the last ping. */
+  /**
+   * If the server has restarted since the last ping, expects a backlog and notifies the watchers.
+   */
   private synchronized void recordUptime(Duration uptime) {
     long nowNanos = scheduler.getNanoTime();
     if (!uptime.isNegative()
         && uptime.compareTo(Duration.ofNanos(nowNanos - restartCheckNanos)) < 0) {
       processStartNanos = nowNanos - uptime.toNanos();
+      recordBacklog();
       notifyWatchers();
     }
     restartCheckNanos = nowNanos;

@@ -79,6 +79,21 @@ class ServerRouterTest {
   }
 
   @Test
+  void extendsTheSilenceTimeoutAfterARestartThatOnlyTheUptimeShows() {
+    FakeServer server = servers.get(0);
+    scheduler.runFor(Duration.ofMillis(10));
+    server.startNanos = Optional.of(scheduler.getNanoTime());
+    server.latency = Duration.ofMillis(150);
+    assertThat(commitWithin(200)).isZero();
+
+    server.latency = Duration.ofMillis(400);
+    server.pingLatency = Duration.ofMillis(400);
+
+    assertThat(commitWithin(450)).isZero();
+    assertThat(servers.get(1).commits).isEmpty();
+  }
+
+  @Test
   void findsARestartedServerAlthoughItsCrashHasLostAPing() {
     servers.subList(1, 3).forEach(other -> other.failureCode = Code.SERVER_UNAVAILABLE);
     FakeServer server = servers.get(0);
