@@ -1,5 +1,8 @@
 # A filtered purge kept the earlier version of an updated row
 
+**Partly open**, for a row that still exists and is selected by its new values. Commit f16f08ca followed every matching file, but then a purge [never completed beside merges](bug-cleanup-purge-where-never-complete-beside-merges.md).
+`PurgeTest.erasesTheRowVersionBeforeAMergeThatAlsoInserts` is expected to fail.
+
 - **Found by:** A model tester, on the command line.
 - **Symptom:** After an update set `status = 'closed'` and a delete removed those rows, `purge --where "status = 'closed'"` was complete while a live file held the row's other values behind its deletion vector.
 - **Cause:** The rewrite, the search for deleted values and the list of imported files all selected files by their statistics. Those of the file with the earlier version did not match.

@@ -306,6 +306,20 @@ class PurgeTest extends WarehouseTest {
   }
 
   @Test
+  void erasesTheRowVersionBeforeAMergeThatAlsoInserts() throws Exception {
+    appendActiveUsers();
+    mergeUsers(List.of(0, "anonymous", "closed"), List.of(1000, "user", "active"));
+
+    assertThat(purgeUsers(IS_CLOSED, NO_RETENTION).complete()).isTrue();
+
+    var keys = listKeysWithSecret();
+    KnownBugs.expectFailure(
+        "cleanup-purge-where-keeps-earlier-row-version", () -> assertThat(keys).isEmpty());
+    assertThat(purgeUsers(Predicates.alwaysTrue(), NO_RETENTION).complete()).isTrue();
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
   void namesTheImportedFileThatHoldsAnEarlierRowVersion() throws Exception {
     importUsers();
     engine
