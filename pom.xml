@@ -19,36 +19,36 @@
   </licenses>
 
   <modules>
-    <module>test-support</module>
-    <module>storage</module>
-    <module>simulator</module>
-    <module>storage-s3</module>
+    <module>testing/test-support</module>
+    <module>storage/api</module>
+    <module>testing/simulator</module>
+    <module>storage/s3</module>
     <module>core</module>
     <module>protocol</module>
     <module>client</module>
-    <module>verification</module>
+    <module>testing/verification</module>
     <module>rows/parquet</module>
-    <module>jobs</module>
+    <module>rows/jobs</module>
     <module>rows/planner</module>
-    <module>data</module>
-    <module>maintenance</module>
+    <module>rows/data</module>
+    <module>rows/maintenance</module>
     <module>server/iceberg</module>
     <module>server</module>
-    <module>spark</module>
-    <module>flink</module>
+    <module>connectors/spark</module>
+    <module>connectors/flink</module>
     <module>cli</module>
     <module>testing/conformance</module>
-    <module>bench</module>
-    <module>bench-peers</module>
-    <module>promise-check</module>
+    <module>testing/bench</module>
+    <module>testing/bench-peers</module>
+    <module>testing/promise-check</module>
     <module>testing/upgrade</module>
     <module>testing/spark-differential</module>
     <module>testing/engine-bench</module>
     <module>testing/connector-faults/spark-jobs</module>
     <module>testing/connector-faults/flink-job</module>
     <module>testing/connector-faults</module>
-    <module>consumer-check</module>
-    <module>architecture</module>
+    <module>testing/consumer-check</module>
+    <module>testing/architecture</module>
   </modules>
 
   <properties>

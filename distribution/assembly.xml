@@ -27,11 +27,11 @@
   </fileSets>
   <files>
     <file>
-      <source>${project.basedir}/../flink/target/tablelog-flink.jar</source>
+      <source>${project.basedir}/../connectors/flink/target/tablelog-flink.jar</source>
       <outputDirectory>connectors</outputDirectory>
     </file>
     <file>
-      <source>${project.basedir}/../spark/target/tablelog-spark.jar</source>
+      <source>${project.basedir}/../connectors/spark/target/tablelog-spark.jar</source>
       <outputDirectory>connectors</outputDirectory>
     </file>
   </files>

@@ -2,4 +2,4 @@
 # Fails unless the serial equivalence check detects each of the planner's seeded bugs.
 # Usage: run-mutations.sh [NAME...], where rows/planner/mutations/NAME.patch exists.
 MODULE=rows/planner SEED_RUNNER=io.tablelog.planner.SeedRunner \
-  exec "$(dirname "$0")/../../verification/run-mutations.sh" "$@"
+  exec "$(dirname "$0")/../../testing/verification/run-mutations.sh" "$@"

@@ -72,8 +72,8 @@
               </includes>
               <skipTests>${faults.skip}</skipTests>
               <systemPropertyVariables>
-                <spark.connector>${project.basedir}/../../spark/target/tablelog-spark.jar</spark.connector>
-                <flink.connector>${project.basedir}/../../flink/target/tablelog-flink.jar</flink.connector>
+                <spark.connector>${project.basedir}/../../connectors/spark/target/tablelog-spark.jar</spark.connector>
+                <flink.connector>${project.basedir}/../../connectors/flink/target/tablelog-flink.jar</flink.connector>
               </systemPropertyVariables>
             </configuration>
           </execution>

@@ -143,7 +143,8 @@ class PurgeCommandTest {
     Path imported =
         Files.createDirectories(directory.resolve("lake/owner=PRIVATE")).resolve("0.parquet");
     Files.copy(
-        Path.of("../data/src/test/resources/fixtures/import/proleptic-int96.parquet"), imported);
+        Path.of("../rows/data/src/test/resources/fixtures/import/proleptic-int96.parquet"),
+        imported);
     runner.runText(
         "import", "copy", directory.resolve("lake").toString(), "--create", "--no-batch-id");
     runner.runText("delete", "copy", "--where=owner = 'PRIVATE'", "--no-batch-id");

@@ -31,7 +31,7 @@ class RowCommandsTest {
   @Test
   void createsNoTableForRefusedImport() throws IOException {
     Path lake = Files.createDirectory(directory.resolve("lake"));
-    Path fixtures = Path.of("../data/src/test/resources/fixtures/import");
+    Path fixtures = Path.of("../rows/data/src/test/resources/fixtures/import");
     Files.copy(fixtures.resolve("int96-nanos-none.parquet"), lake.resolve("0.parquet"));
     assertThat(runner.runFailure(2, "import", "new", lake.toString(), "--create"))
         .contains("has nanoseconds");
@@ -149,7 +149,7 @@ class RowCommandsTest {
     Path partition =
         Files.createDirectories(directory.resolve("lake/start=2026-05-05 10%3A00%3A00"));
     Files.copy(
-        Path.of("../data/src/test/resources/fixtures/import/proleptic-int96.parquet"),
+        Path.of("../rows/data/src/test/resources/fixtures/import/proleptic-int96.parquet"),
         partition.resolve("0.parquet"));
     runner.runText(
         "create", "u", "--schema", "v timestamp, start timestamp", "--partition-by", "start");
@@ -210,7 +210,7 @@ class RowCommandsTest {
   void advisesRestoreForUndoneImport() throws Exception {
     Path lake = Files.createDirectory(directory.resolve("lake"));
     Files.copy(
-        Path.of("../data/src/test/resources/fixtures/import/proleptic-int96.parquet"),
+        Path.of("../rows/data/src/test/resources/fixtures/import/proleptic-int96.parquet"),
         lake.resolve("0.parquet"));
     runner.runText("create", "u", "--schema", "v timestamp");
     runner.runText("import", "u", lake.toString());
