@@ -77,7 +77,7 @@ final class DataManifests {
             schema.getField("data_file").schema().getField(PARTITION_NAME).schema());
   }
 
-  byte[] encodeManifest(List<DataFile> files) {
+  byte[] encodeManifest(List<DataFile> files, long snapshotId) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     String specJson = PartitionSpecParser.toJson(layout.getSpec());
     try (var writer = new DataFileWriter<>(new GenericDatumWriter<>(schema))) {
@@ -91,7 +91,7 @@ final class DataManifests {
           .create(schema, output);
       for (DataFile file : files) {
         entry.reset();
-        writeEntry(file);
+        writeEntry(file, snapshotId);
         encoder.flush();
         writer.appendEncoded(ByteBuffer.wrap(entry.toByteArray()));
       }
@@ -137,10 +137,11 @@ final class DataManifests {
   }
 
   /** Writes the fields of {@link #createSchema}, in their order. */
-  private void writeEntry(DataFile file) throws IOException {
+  private void writeEntry(DataFile file, long snapshotId) throws IOException {
     encoder.writeInt(STATUS_EXISTING);
     OptionalLong addedVersion = OptionalLong.of(getSequenceNumber(file));
-    writeOptional(addedVersion); // snapshot_id
+    // Iceberg's rewrite_table_path omits a file whose snapshot_id is not a snapshot of the table.
+    writeOptional(OptionalLong.of(snapshotId));
     writeOptional(addedVersion); // sequence_number
     writeOptional(addedVersion); // file_sequence_number
     encoder.writeInt(CONTENT_DATA);

@@ -35,7 +35,7 @@ public record ManifestEncoder(IcebergLayout layout, long version, ExportFiles ou
             .setByteCount(sortedFiles.stream().mapToLong(DataFile::getByteCount).sum())
             .addAllImportedNullFieldIds(layout.listImportedNullIds(sortedFiles));
     return writeManifest(
-        new DataManifests(layout).encodeManifest(sortedFiles),
+        new DataManifests(layout).encodeManifest(sortedFiles, version),
         ManifestContent.DATA,
         sortedFiles,
         totals);

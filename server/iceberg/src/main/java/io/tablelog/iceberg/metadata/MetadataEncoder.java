@@ -27,8 +27,19 @@ import org.apache.iceberg.util.JsonUtil;
  * @param header that of the newest snapshot, or a later one of the same incarnation
  */
 public record MetadataEncoder(IcebergLayout layout, TableHeader header, SnapshotHistory history) {
-  /** A write fails on this scheme before it uploads rows that no cleanup would delete. */
-  private static final String UNWRITABLE_LOCATION = "read-only-catalog://tablelog/data";
+  /** A write fails on this scheme before it uploads values that no cleanup would delete. */
+  private static final Map<String, String> UNWRITABLE_LOCATIONS =
+      Map.of(
+          TableProperties.WRITE_DATA_LOCATION,
+          "read-only-catalog://tablelog/data",
+          TableProperties.WRITE_METADATA_LOCATION,
+          "read-only-catalog://tablelog/metadata");
+
+  /**
+   * The location of a read-only table. It must stay empty, because Trino's remove_orphan_files
+   * deletes every object in it that the metadata does not name, and ignores gc.enabled.
+   */
+  private static final String EMPTY_PREFIX = "empty/";
 
   /**
    * Only pyiceberg reads this spelling. Iceberg's Java client refuses the standard one in format 2.
@@ -37,17 +48,15 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
 
   /** Writes the metadata file of a table that refuses writes. */
   public LoadResponse writeReadOnlyTable(ExportFiles output) {
-    return writeTable("", Map.of(TableProperties.WRITE_DATA_LOCATION, UNWRITABLE_LOCATION), output);
+    return writeTable(describeTable(deriveUuid(""), EMPTY_PREFIX, UNWRITABLE_LOCATIONS), output);
   }
 
   /** Writes the metadata file of a table whose new files would lie under {@code keyPrefix}. */
   public LoadResponse writeWritableTable(String keyPrefix, ExportFiles output) {
-    return writeTable(keyPrefix, Map.of(), output);
+    return writeTable(describeTable(deriveUuid(keyPrefix), keyPrefix, Map.of()), output);
   }
 
-  private LoadResponse writeTable(
-      String keyPrefix, Map<String, String> properties, ExportFiles output) {
-    ObjectNode metadata = describeTable(layout.getLocation(keyPrefix), properties);
+  private LoadResponse writeTable(ObjectNode metadata, ExportFiles output) {
     addSnapshots(metadata);
     addSnapshotLog(metadata);
     addUnpartitionedSpec(metadata);
@@ -60,13 +69,18 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
     return new LoadResponse('"' + key + '"', response.toString().getBytes(UTF_8));
   }
 
-  private ObjectNode describeTable(String location, Map<String, String> properties) {
-    byte[] identity = (location + "#" + header.getIncarnation()).getBytes(UTF_8);
+  /** Clients take a table with another UUID for a replacement, so this derivation is fixed. */
+  private UUID deriveUuid(String keyPrefix) {
+    return UUID.nameUUIDFromBytes(
+        (layout.getLocation(keyPrefix) + "#" + header.getIncarnation()).getBytes(UTF_8));
+  }
+
+  private ObjectNode describeTable(UUID uuid, String keyPrefix, Map<String, String> properties) {
     return parseObject(
         TableMetadataParser.toJson(
             TableMetadata.buildFromEmpty(layout.getFormat())
-                .assignUUID(UUID.nameUUIDFromBytes(identity).toString())
-                .setLocation(location)
+                .assignUUID(uuid.toString())
+                .setLocation(layout.getLocation(keyPrefix))
                 .setCurrentSchema(layout.getSchema(), layout.getDefinition().getLastFieldId())
                 .setDefaultPartitionSpec(layout.getSpec())
                 .setDefaultSortOrder(SortOrder.unsorted())

@@ -38,6 +38,12 @@ public record SnapshotHistory(List<ExportSnapshot> snapshots, Map<Integer, Strin
   public static final int MAX_SNAPSHOT_COUNT = 32;
 
   /**
+   * A schema's id is a version that defined it, so all exports agree on what an id denotes. Ids are
+   * 32-bit integers, and those from this limit on remain for the writers of a standalone export.
+   */
+  private static final int SCHEMA_ID_LIMIT = 2_000_000_000;
+
+  /**
    * Writes the manifest list of {@code segments}, and describes them as a snapshot.
    *
    * @param refusesChangelogs whether to list a delete manifest even if it is empty. Iceberg then
@@ -66,6 +72,7 @@ public record SnapshotHistory(List<ExportSnapshot> snapshots, Map<Integer, Strin
         .setVersion(header.getVersion())
         .setTimestampMs(header.getVersionTimestampMs())
         .setNextRowId(header.getNextRowId())
+        .setSchemaId((int) (header.getDefinitionVersion() % SCHEMA_ID_LIMIT))
         .setManifestListKey(output.startWrite(".avro", list))
         .putTotals(TOTAL_DATA_FILES_PROP, sumValues(data, ExportManifest::getFileCount))
         .putTotals(TOTAL_RECORDS_PROP, sumValues(data, ExportManifest::getRowCount))
@@ -102,8 +109,11 @@ public record SnapshotHistory(List<ExportSnapshot> snapshots, Map<Integer, Strin
           next.size() - 1, getCurrent().toBuilder().setSupersededTimestampMs(supersededMs).build());
     }
     BiMap<Integer, String> nextSchemas = HashBiMap.create(schemas);
-    int unusedId = schemas.keySet().stream().mapToInt(id -> id + 1).max().orElse(0);
-    int schemaId = nextSchemas.inverse().computeIfAbsent(layout.getSchemaJson(), json -> unusedId);
+
+    int schemaId =
+        nextSchemas
+            .inverse()
+            .computeIfAbsent(layout.getSchemaJson(), json -> snapshot.getSchemaId());
     next.add(snapshot.toBuilder().setSchemaId(schemaId).build());
     long oldestVersion = next.get(Math.max(0, next.size() - MAX_SNAPSHOT_COUNT)).getVersion();
     return new SnapshotHistory(next, nextSchemas).retainVersions(oldestVersion, Long.MAX_VALUE);
