@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit `a612291`, the first that completed `workloads/kobalt.json`. It already has group commit, hedging and the
+The tag `baseline` is commit `a612291`, the first that completed `testing/workloads/kobalt.json`. It already has group commit, hedging and the
 incremental index, so it is not a naive version.
 
 | Run | Append p50 / p99 (ms) | PUT p50 / p99 | Plan p50 / p99 | Merge p50 / max | Slowest append, server killed | Deleted ratio | Cold plan / append / index (s) |

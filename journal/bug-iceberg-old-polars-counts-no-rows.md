@@ -21,4 +21,4 @@
 
 - **Why it stays.** The declared format alone selects the defective code, so no response in format 3 is counted correctly. The last attempt is what `/iceberg` serves. All versions of Polars send pyiceberg's headers, so `/iceberg-v3` would have to serve it to every pyiceberg client.
   That breaks programs that rely on the documented format: `table.metadata.next_row_id` then raised `AttributeError`.
-- **Test.** `test_count_with_deletion_vectors` in `interop/test_reader_defects.py`, expected to fail with Polars 1.33 and 1.38.
+- **Test.** `test_count_with_deletion_vectors` in `testing/interop/test_reader_defects.py`, expected to fail with Polars 1.33 and 1.38.

@@ -5,4 +5,4 @@
 - **Cause:** It lets pyarrow decode INT96 as 64-bit nanoseconds, with reader options that no table metadata affects.
 - **Fix:** None. [The experiment](../experiments/reader-defects/try_catalog_changes.py) declared the column as `timestamptz_ns`, after which pyiceberg failed on it in both formats. After `compact --all`, both were right.
   A refusal at import was not built: the manual promises the import of Spark's default encoding, and 9999-12-31 is a common value there.
-- **Test:** `test_imported_int96_beyond_the_nanosecond_range` in `interop/test_reader_defects.py`, an expected failure.
+- **Test:** `test_imported_int96_beyond_the_nanosecond_range` in `testing/interop/test_reader_defects.py`, an expected failure.

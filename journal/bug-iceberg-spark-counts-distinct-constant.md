@@ -12,4 +12,4 @@
   | An empty position-delete file for the partition | Spark returns 1, and the counts of pyiceberg and Polars stay right. Every `count(*)` in Spark then opens the data files. |
 
   The last attempt gives the right answer in format 2. It was not kept because every table would then have delete files, although the manual promises that a copy-on-write table suits a reader without support for them. It was not run with Trino.
-- **Test:** `test_distinct_count_of_a_constant` in `interop/test_reader_defects.py`, expected to fail.
+- **Test:** `test_distinct_count_of_a_constant` in `testing/interop/test_reader_defects.py`, expected to fail.

@@ -15,4 +15,4 @@
 
 - **Without Tablelog.** [The comparison](../experiments/reader-defects/compare_plain_tables.py) widens a table that Iceberg 1.12 wrote. `visits < 5000000000` returns the ids 1 and 2 instead of 1, and `score > 0.1` only 2 instead of both.
   That table has no bounds; with them, pyiceberg fails while planning. The literal is bound to the footer's type after all metadata has been used, so only other data files can avoid it.
-- **Test.** `interop/test_reader_defects.py`, expected to fail.
+- **Test.** `testing/interop/test_reader_defects.py`, expected to fail.

@@ -24,7 +24,7 @@ and a copy is void once the definition changes.
 
 ## Measurements
 
-`verification/run-direct.sh` runs in virtual time with the latencies of `s3-standard`, for 40 s after a warm-up. Latencies are p50 / p99 of the commit call, in ms.
+`testing/verification/run-direct.sh` runs in virtual time with the latencies of `s3-standard`, for 40 s after a warm-up. Latencies are p50 / p99 of the commit call, in ms.
 Yielding is the code just before this change, under the same driver. Rows have one seed unless they list several.
 
 | Load | Yielding | GETs, conditional PUTs a second | Inbox | GETs, conditional PUTs a second |

@@ -29,7 +29,7 @@ All runs: real processes, `s3-standard`, three servers, 300 appends/s, 500,000 f
 | Reads return to a restarted server after 4 s of warming copies | `bench` | 421, 427, 537 | 509, 497, 618 | 356, 369, 306 |
 
 The first two rows differ in two changes and in the driver, so the gain of each change is not known. The `bench` rows use
-`workloads/failover.json` with the smaller table and six server faults, and had no violation. SIGTERM gave 459 to 688 ms in the first row.
+`testing/workloads/failover.json` with the smaller table and six server faults, and had no violation. SIGTERM gave 459 to 688 ms in the first row.
 The compile warm-up before readiness and the standby itself were not measured against their absence.
 
 Through a 30 s outage of storage, no append failed, no server was suspected, and the slowest append took 31.9 s.

@@ -7,7 +7,7 @@ The target is a median hold of 0.2 s, 0.2 s more at p99 for conflicting appends,
 
 ## Designs
 
-`verification/run-holds.sh` runs the real client and committer in virtual time, with the latencies of S3 Standard. Each row is 200 statements on seed 1, with two servers. Every round reads the new files, computes for 10 ms and writes one
+`testing/verification/run-holds.sh` runs the real client and committer in virtual time, with the latencies of S3 Standard. Each row is 200 statements on seed 1, with two servers. Every round reads the new files, computes for 10 ms and writes one
 object. Without statements, appends take 98 ms at the median and 183 ms at p99. A hold is timed at the holder, from the grant to the acknowledgement. Times are in ms.
 
 | Design | At once | Median hold | Appends, p99 | Slowest | Median time until all have committed |

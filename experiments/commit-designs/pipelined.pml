@@ -3,9 +3,9 @@
  * writes them in any order. Other writers may only fill them with EMPTY objects. The server accepts
  * the second record only if it is valid both with and without the first.
  *
- * Run: model/check experiments/commit-designs/pipelined.pml 1:12 1:13
+ * Run: testing/model/check experiments/commit-designs/pipelined.pml 1:12 1:13
  */
-#include "../../model/state.pml"
+#include "../../testing/model/state.pml"
 
 #define IGNORES_RECORD_IN_FLIGHT 12
 #define DIRECT_WRITER_USES_RESERVED_SLOT 13
@@ -77,4 +77,4 @@ inline commit(own_kind, lease, argument) {
   od
 }
 
-#include "../../model/actors.pml"
+#include "../../testing/model/actors.pml"

@@ -11,7 +11,7 @@ from pathlib import Path
 
 DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = DIRECTORY.parent.parent
-SPARK_JAR = REPOSITORY / "spark/target/tablelog-spark.jar"
+SPARK_JAR = REPOSITORY / "connectors/spark/target/tablelog-spark.jar"
 
 
 def resolve_classpath(name):

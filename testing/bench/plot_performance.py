@@ -6,9 +6,9 @@ from pathlib import Path
 
 import matplotlib.pyplot as plt
 
-DOCS_DIRECTORY = Path(__file__).resolve().parent.parent / "docs"
+DOCS_DIRECTORY = Path(__file__).resolve().parents[2] / "docs"
 RESULTS_DIRECTORY = DOCS_DIRECTORY / "results"
-WORKLOADS_DIRECTORY = DOCS_DIRECTORY.parent / "workloads"
+WORKLOADS_DIRECTORY = DOCS_DIRECTORY.parent / "testing/workloads"
 
 
 def read_results(name):

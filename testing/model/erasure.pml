@@ -1,5 +1,5 @@
 /*
- * The redaction of the log beside writers, readers and packs. Run it with model/check.
+ * The redaction of the log beside writers, readers and packs. Run it with testing/model/check.
  *
  * Every log object has a staged list. Object 1 adds the files 0 and 1, and each writer then removes
  * one of them. There is no checkpoint, so every state comes from the baseline and the log. Retention

@@ -1,6 +1,6 @@
 /*
  * Deletion vectors beside compaction, restore and cleanup. protocol.pml shows that commits are
- * atomic and ordered, so here each is one step. Run it with model/check.
+ * atomic and ordered, so here each is one step. Run it with testing/model/check.
  *
  * File 0 has the rows 0 and 1, and file 1 has row 2. The compactor copies file 0 to file 2. A vector
  * is a set of row ids, which stands for their positions in its file.

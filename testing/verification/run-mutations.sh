@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Applies each seeded bug to a copy of the sources, and fails unless the simulation detects it.
-# Usage: run-mutations.sh [NAME...], where verification/mutations/NAME.patch exists.
+# Usage: run-mutations.sh [NAME...], where testing/verification/mutations/NAME.patch exists.
 # A patch named overload-* runs against the overload simulation. One with a line
 # "Scenario: Class#method" runs against that scripted scenario, because few random seeds reach it.
 set -euo pipefail
