@@ -18,6 +18,7 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
+import io.tablelog.core.log.FormatFeature;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.ChangesRequest;
 import io.tablelog.core.message.ChangesResponse;
@@ -107,12 +108,17 @@ public final class GrpcConnection implements ServerConnection, TableBackend, Aut
     if (RequestClass.classifyCommit(request) == RequestClass.RENEWAL) {
       headers.put(Wire.RENEWAL, "true");
     }
+    CommitRequest declared =
+        FormatFeature.declareRequired(request).setCapabilities(TableFormats.CAPABILITIES).build();
+    if (declared.getRequiredFeaturesCount() > 0) {
+      return commitWithFeatures(declared, headers, context);
+    }
     return sendCall(
             commitChannel,
             request.getRequiresEnforcement()
                 ? TablesGrpc.getCommitConditionallyMethod()
                 : TablesGrpc.getCommitMethod(),
-            request.toBuilder().setCapabilities(TableFormats.CAPABILITIES).build(),
+            declared,
             headers,
             context)
         .exceptionallyCompose(
@@ -122,6 +128,18 @@ public final class GrpcConnection implements ServerConnection, TableBackend, Aut
                     ? CompletableFuture.completedFuture(
                         CommitResponse.newBuilder().setLacksEnforcement(true).build())
                     : failedFuture(failure));
+  }
+
+  private CompletableFuture<CommitResponse> commitWithFeatures(
+      CommitRequest request, Metadata headers, RequestContext context) {
+    return sendCall(
+            commitChannel, TablesGrpc.getCommitWithFeaturesMethod(), request, headers, context)
+        .exceptionallyCompose(
+            failure ->
+                failedFuture(
+                    Status.fromThrowable(failure).getCode() == Status.Code.UNIMPLEMENTED
+                        ? TableFormats.createOutdatedServerException(request)
+                        : failure));
   }
 
   @Override

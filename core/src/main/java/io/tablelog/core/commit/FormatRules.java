@@ -1,5 +1,7 @@
 package io.tablelog.core.commit;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry.ChangeCase;
 import io.tablelog.core.format.LogRecord;
@@ -7,7 +9,9 @@ import io.tablelog.core.format.LogRecord.KindCase;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.format.TableHeaderOrBuilder;
+import io.tablelog.core.log.FormatFeature;
 import io.tablelog.core.log.TableFormats;
+import io.tablelog.core.message.Capabilities;
 import io.tablelog.core.message.ChangesRequest;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.ReadRequest;
@@ -43,21 +47,21 @@ public final class FormatRules {
     if (request.hasPredicate()
         && request.hasCapabilities()
         && !TableFormats.canRead(request.getCapabilities(), format)) {
-      throw createOutdatedClientException(request.getTable(), format);
+      throw createOutdatedClientException(request.getTable(), request.getCapabilities(), format);
     }
   }
 
   /** Throws a {@link ServiceException} if the client would misread the table's entries. */
   public static void checkRead(ChangesRequest request, TableFormat format) {
     if (request.hasCapabilities() && !TableFormats.canRead(request.getCapabilities(), format)) {
-      throw createOutdatedClientException(request.getTable(), format);
+      throw createOutdatedClientException(request.getTable(), request.getCapabilities(), format);
     }
   }
 
   /** Throws a {@link ServiceException} if the client may not send this record to the table. */
   static void checkClient(CommitRequest request, TableFormat format) {
-    if (!canClientWrite(request, format) && !isIndependentOfFormat(request)) {
-      throw createOutdatedClientException(request.getTable(), format);
+    if (!canClientWrite(request, format) && !isIndependentOfFormat(request, format)) {
+      throw createOutdatedClientException(request.getTable(), request.getCapabilities(), format);
     }
   }
 
@@ -71,8 +75,21 @@ public final class FormatRules {
     }
   }
 
+  /** Returns the {@code upgrade_format} record that must precede an accepted request, or null. */
+  static @Nullable TableFormat findUpgrade(CommitRequest request, TableHeaderOrBuilder header) {
+    TableFormat upgrade = startsWithUpgrade(request, header) ? TableFormats.CURRENT : null;
+    for (FormatFeature feature : FormatFeature.listRequired(request)) {
+      if (!feature.isEnabledIn(header.getFormat())) {
+        upgrade =
+            TableFormats.mergeFormats(
+                requireNonNullElse(upgrade, TableFormats.CURRENT), feature.toFormat());
+      }
+    }
+    return upgrade;
+  }
+
   /** Returns whether {@code request} starts a new table, which then gets the current format. */
-  static boolean startsWithUpgrade(CommitRequest request, TableHeaderOrBuilder header) {
+  private static boolean startsWithUpgrade(CommitRequest request, TableHeaderOrBuilder header) {
     LogRecord record = request.getRecord();
     boolean startsTable =
         record.getEntry().hasCreate()
@@ -94,7 +111,9 @@ public final class FormatRules {
   private static boolean needsVersion2(CommitRequest request) {
     LogRecord record = request.getRecord();
     RenewLease renewal = record.getRenewLease();
-    if (renewal.hasRewriteReservation() || renewal.getReservation().getIsHold()) {
+    if (renewal.hasRewriteReservation()
+        || renewal.getReservation().getIsHold()
+        || !FormatFeature.listRequired(request).isEmpty()) {
       return true;
     }
     return record.hasEntry()
@@ -111,7 +130,7 @@ public final class FormatRules {
   }
 
   /** Returns whether {@code request} is a blind append, or a holder's change to its lease. */
-  private static boolean isIndependentOfFormat(CommitRequest request) {
+  private static boolean isIndependentOfFormat(CommitRequest request, TableFormat format) {
     LogRecord record = request.getRecord();
     DataChange change = record.getEntry().getData();
     boolean isBlindAppend =
@@ -120,21 +139,30 @@ public final class FormatRules {
             && change.getRemoved().getFileCount() == 0
             && request.getReadPredicatesCount() == 0
             && !isCompound(request);
-    return isBlindAppend
+    return (isBlindAppend && canAppend(request.getCapabilities(), format))
         || record.hasOpenLease()
         || record.hasRenewLease()
         || (record.hasCloseLease() && !record.getCloseLease().hasExpiredRenewalCount());
   }
 
-  private static ServiceException createOutdatedClientException(String table, TableFormat format) {
+  private static boolean canAppend(Capabilities client, TableFormat format) {
+    return FormatFeature.ALL.stream()
+        .filter(feature -> feature.getScope() == FormatFeature.Scope.APPENDER)
+        .filter(feature -> feature.isEnabledIn(format))
+        .allMatch(feature -> client.getFeaturesList().contains(feature.getStoredName()));
+  }
+
+  private static ServiceException createOutdatedClientException(
+      String table, Capabilities client, TableFormat format) {
     List<String> features = new ArrayList<>(format.getReaderFeaturesList());
     features.addAll(format.getWriterFeaturesList());
     return new ServiceException(
         ServiceException.Code.INVALID_REQUEST,
-        "Table %s has format version %d%s, in which this client can only describe it and append to it; upgrade Tablelog on the client"
+        "Table %s has format version %d%s, in which this client can only describe it%s; upgrade Tablelog on the client"
             .formatted(
                 table,
                 format.getVersion(),
-                features.isEmpty() ? "" : " with features=" + features));
+                features.isEmpty() ? "" : " with features=" + features,
+                canAppend(client, format) ? " and append to it" : ""));
   }
 }

@@ -1,6 +1,7 @@
 package io.tablelog.core.commit;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import io.tablelog.core.format.InboxOffer;
 import io.tablelog.core.format.LogObject;
@@ -207,7 +208,7 @@ final class InboxReader {
               .thenAccept(
                   base -> {
                     if (!slot.hasBaseChecksum() || slot.getBaseChecksum() == base.checksum()) {
-                      slot.getRequestsList()
+                      Iterables.concat(slot.getRequestsList(), slot.getFeatureRequestsList())
                           .forEach(request -> startRequest(request, base.getSequence()));
                     }
                   });

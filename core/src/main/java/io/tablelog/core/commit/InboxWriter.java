@@ -6,6 +6,7 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.tablelog.core.format.InboxOffer;
 import io.tablelog.core.format.Lease;
+import io.tablelog.core.log.FormatFeature;
 import io.tablelog.core.log.InboxSlots;
 import io.tablelog.core.message.InboxRequest;
 import io.tablelog.core.message.InboxSlot;
@@ -67,7 +68,13 @@ final class InboxWriter {
       pending.inboxCopy.restartLifetime(state.getSequence());
       pending.storedNanos = nowNanos;
       pending.storeCount++;
-      slot.addRequests(describeRequest(pending, state).setId(pending.inboxCopy.getRequestId()));
+      InboxRequest stored =
+          describeRequest(pending, state).setId(pending.inboxCopy.getRequestId()).build();
+      if (stored.getRequest().getRequiredFeaturesCount() == 0) {
+        slot.addRequests(stored);
+      } else {
+        slot.addFeatureRequests(stored);
+      }
     }
     int index = Math.floorMod(scheduler.nextRandomLong(), Math.max(1, offer.getSlotCount()));
     // A failed write is repeated after the timeout, like an overwritten one.
@@ -104,7 +111,7 @@ final class InboxWriter {
   private static InboxRequest.Builder describeRequest(PendingCommit pending, TableState state) {
     Lease renewed = state.getLeases().get(pending.request.getRecord().getRenewLease().getLeaseId());
     return InboxRequest.newBuilder()
-        .setRequest(pending.request)
+        .setRequest(FormatFeature.declareRequired(pending.request))
         .setDefinitionVersion(state.getHeader().getDefinitionVersion())
         .setRenewalCount(renewed == null ? 0 : renewed.getRenewalCount());
   }

@@ -43,6 +43,11 @@ final class RequestValidator {
         "The record has %d bytes, but the limit is %d",
         record.getSerializedSize(),
         MAXIMUM_RECORD_BYTE_COUNT);
+    if (!TableFormats.CAPABILITIES
+        .getFeaturesList()
+        .containsAll(request.getRequiredFeaturesList())) {
+      throw TableFormats.createOutdatedServerException(request);
+    }
     if (request.hasCreation() || request.hasAlteration()) {
       validateDefinitionChange(request);
     }

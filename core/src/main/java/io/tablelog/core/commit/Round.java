@@ -18,11 +18,11 @@ import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.format.Reservation;
+import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.format.TableHeaderOrBuilder;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.RetentionObjects;
-import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.HoldRequest;
 import io.tablelog.core.message.HoldResponse;
@@ -362,8 +362,9 @@ final class Round {
   /** Answers with the last record, which is the data entry of a request that has several. */
   private Decision acceptRequest(CommitRequest request, LoadedCommit commit) {
     LogRecord requested = commit.record();
-    if (FormatRules.startsWithUpgrade(request, transition.getHeader())) {
-      addRecord(LogRecord.newBuilder().setUpgradeFormat(TableFormats.CURRENT).build());
+    TableFormat upgrade = FormatRules.findUpgrade(request, transition.getHeader());
+    if (upgrade != null) {
+      addRecord(LogRecord.newBuilder().setUpgradeFormat(upgrade).build());
     }
     if (requested.hasOpenLease()) {
       return openLease(request.getLeaseHolder(), requested.getOpenLease());

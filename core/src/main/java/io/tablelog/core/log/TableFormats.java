@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.message.Capabilities;
+import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.service.ServiceException;
 import java.util.TreeSet;
 
@@ -12,9 +13,12 @@ public final class TableFormats {
   /** The format of new and upgraded tables. */
   public static final TableFormat CURRENT = TableFormat.newBuilder().setVersion(2).build();
 
-  /** What this release implements. No feature has been defined since format version 2. */
+  /** What this release implements. */
   public static final Capabilities CAPABILITIES =
-      Capabilities.newBuilder().setFormatVersion(CURRENT.getVersion()).build();
+      Capabilities.newBuilder()
+          .setFormatVersion(CURRENT.getVersion())
+          .addAllFeatures(FormatFeature.ALL.stream().map(FormatFeature::getStoredName).toList())
+          .build();
 
   private TableFormats() {}
 
@@ -43,6 +47,14 @@ public final class TableFormats {
         .addAllReaderFeatures(new TreeSet<>(both.getReaderFeaturesList()))
         .addAllWriterFeatures(new TreeSet<>(both.getWriterFeaturesList()))
         .build();
+  }
+
+  /** Returns the failure of a request whose committer lacks one of its required features. */
+  public static ServiceException createOutdatedServerException(CommitRequest request) {
+    return new ServiceException(
+        ServiceException.Code.INVALID_REQUEST,
+        "This commit needs features=%s, but a server of table %s lacks one of them; upgrade all servers first"
+            .formatted(request.getRequiredFeaturesList(), request.getTable()));
   }
 
   /** Throws a {@link ServiceException} unless this release may write to and clean the table. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.UnknownFieldSet;
 import io.tablelog.core.cleanup.Cleaner;
 import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.DataChange;
@@ -19,6 +20,8 @@ import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.TableFormats;
+import io.tablelog.core.message.Capabilities;
+import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.runtime.SystemScheduler;
@@ -126,6 +129,56 @@ class FormatVersionTest {
   }
 
   @Test
+  void addsAFeatureInTheLogObjectOfItsFirstAcceptedUse() {
+    TestTable table = new TestTable();
+    CommitRequest.Builder refused = createFeatureAppend(table, 1).setRequiredDefinitionVersion(0);
+    assertThat(table.commitRequest(refused).hasRefusal()).isTrue();
+    assertThat(table.engine.confirmHead().join().getHeader().getFormat())
+        .isEqualTo(TableFormats.CURRENT);
+
+    table.commitRequest(createFeatureAppend(table, 1));
+    LogObject first = readHeadObject(table);
+    table.commitRequest(createFeatureAppend(table, 2));
+
+    assertThat(first.getRecordsList())
+        .extracting(LogRecord::getKindCase)
+        .containsExactly(LogRecord.KindCase.UPGRADE_FORMAT, LogRecord.KindCase.ENTRY);
+    assertThat(first.getReaderFeaturesList()).containsExactly("batch-groups");
+    assertThat(readHeadObject(table).getRecordsList()).hasSize(1);
+  }
+
+  @Test
+  void rejectsAFeatureThatTheCommitterOrTheFormatVersionLacks() {
+    TestTable table = new TestTable();
+    TestTable unupgraded = new TestTable(1);
+
+    assertThatThrownBy(
+            () -> table.commitRequest(createFeatureAppend(table, 1).addRequiredFeatures("future")))
+        .hasMessageContaining("features=[batch-groups, future]");
+    assertThatThrownBy(() -> unupgraded.commitRequest(createFeatureAppend(unupgraded, 1)))
+        .hasMessageContaining("tablelog upgrade events");
+  }
+
+  @Test
+  void acceptsOnlyBlindAppendsOfAClientThatLacksAFeature() {
+    TestTable table = new TestTable();
+    table.commitRequest(createFeatureAppend(table, 1));
+    CommitRequest.Builder append =
+        table
+            .createAppend("old", 1, List.of())
+            .setCapabilities(Capabilities.newBuilder().setFormatVersion(2));
+    CommitRequest.Builder write =
+        append
+            .clone()
+            .setReadVersion(2)
+            .addReadPredicates(TestTable.bindPredicate(Predicates.alwaysTrue()));
+
+    assertThatThrownBy(() -> table.commitRequest(write))
+        .hasMessageContaining("features=[batch-groups]");
+    assertThat(table.commitRequest(append).getAccepted().getVersion()).isEqualTo(3);
+  }
+
+  @Test
   void stopsAtAnUnknownReaderFeature() {
     TestTable table = new TestTable();
     appendFutureObject(table, TableFormats.CURRENT.toBuilder().addReaderFeatures("future").build());
@@ -170,6 +223,15 @@ class FormatVersionTest {
         .getStore()
         .putObject(LogFile.getKey(object.getSequence()), LogFile.encodeBody(object))
         .join();
+  }
+
+  private static CommitRequest.Builder createFeatureAppend(TestTable table, long batchNumber) {
+    return table.createAppend("stream", batchNumber, List.of()).addRequiredFeatures("batch-groups");
+  }
+
+  private static LogObject readHeadObject(TestTable table) {
+    long sequence = table.engine.confirmHead().join().getSequence();
+    return table.engine.getLog().readFile(sequence).join().body();
   }
 
   private static UnknownFieldSet createField(int fieldNumber) {

@@ -126,6 +126,7 @@ public final class RpcListener {
         ServerServiceDefinition.builder(TablesGrpc.getServiceDescriptor())
             .addMethod(TablesGrpc.getCommitMethod(), commitHandler)
             .addMethod(TablesGrpc.getCommitConditionallyMethod(), commitHandler)
+            .addMethod(TablesGrpc.getCommitWithFeaturesMethod(), commitHandler)
             .addMethod(
                 TablesGrpc.getCheckConflictsMethod(),
                 serveTable(

@@ -129,7 +129,8 @@ final class UnaryCall<Q, R extends Message> extends ServerCall.Listener<Q> {
   private RequestClass classifyCall(Metadata headers) {
     String method = call.getMethodDescriptor().getFullMethodName();
     if (!method.equals(TablesGrpc.getCommitMethod().getFullMethodName())
-        && !method.equals(TablesGrpc.getCommitConditionallyMethod().getFullMethodName())) {
+        && !method.equals(TablesGrpc.getCommitConditionallyMethod().getFullMethodName())
+        && !method.equals(TablesGrpc.getCommitWithFeaturesMethod().getFullMethodName())) {
       return RequestClass.READ;
     }
     return headers.containsKey(Wire.RENEWAL) || !headers.containsKey(Wire.TABLE)
