@@ -27,7 +27,7 @@ public final class StatisticsPolicy {
   }
 
   /**
-   * Returns the field ids of the sort order, the columns that {@link
+   * Returns the field ids of the primary key, the sort order, the columns that {@link
    * TableProperties#STATISTICS_COLUMNS} names, and then the first columns of the schema. Nested
    * columns get no statistics, and a partition value is its column's exact statistic.
    */
@@ -45,6 +45,7 @@ public final class StatisticsPolicy {
         field ->
             !field.type().isNested() && !definition.getPartitionFieldIds().contains(field.id());
     return Streams.concat(
+            definition.getKeyFields().stream(),
             TableProperties.listColumns(definition, TableProperties.SORT_BY).stream(),
             TableProperties.listColumns(definition, TableProperties.STATISTICS_COLUMNS).stream(),
             definition.getSchema().getFields().stream().filter(isEligible).limit(leadingCount))

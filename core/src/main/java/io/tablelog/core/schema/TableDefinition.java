@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -27,18 +28,21 @@ public final class TableDefinition implements Serializable {
   private final int lastFieldId;
   private final SortedMap<String, String> properties;
   private final List<RetiredName> retiredNames;
+  private final @Nullable PrimaryKey primaryKey;
 
   private TableDefinition(
       Schema schema,
       List<Integer> partitionFieldIds,
       int lastFieldId,
       Map<String, String> properties,
-      List<RetiredName> retiredNames) {
+      List<RetiredName> retiredNames,
+      @Nullable PrimaryKey primaryKey) {
     this.schema = schema;
     this.partitionFieldIds = List.copyOf(partitionFieldIds);
     this.lastFieldId = lastFieldId;
     this.properties = Collections.unmodifiableSortedMap(new TreeMap<>(properties));
     this.retiredNames = List.copyOf(retiredNames);
+    this.primaryKey = primaryKey;
     properties.forEach((key, value) -> Utf8Text.checkEncodable("A property", key + "=" + value));
     checkArgument(
         lastFieldId >= schema.getFieldsById().lastKey(),
@@ -60,6 +64,13 @@ public final class TableDefinition implements Serializable {
           "Cannot partition by '%s': nested and floating-point fields are not supported",
           field);
     }
+    if (primaryKey != null) {
+      primaryKey.checkColumns(schema);
+      checkArgument(
+          TableProperties.allowsDeletionVectors(this),
+          "A table with a primary key cannot have %s=false",
+          TableProperties.DELETION_VECTORS);
+    }
   }
 
   /** Creates the definition of an unpartitioned table. */
@@ -70,7 +81,8 @@ public final class TableDefinition implements Serializable {
   public static TableDefinition createDefinition(Schema schema, List<String> partitionColumnNames) {
     PortableNames.checkSchema(schema);
     List<Integer> ids = partitionColumnNames.stream().map(n -> schema.getField(n).id()).toList();
-    return new TableDefinition(schema, ids, schema.getFieldsById().lastKey(), Map.of(), List.of());
+    return new TableDefinition(
+        schema, ids, schema.getFieldsById().lastKey(), Map.of(), List.of(), null);
   }
 
   /** Creates a definition from the text that {@link Schema#parseText} accepts. */
@@ -90,6 +102,20 @@ public final class TableDefinition implements Serializable {
     return partitionFieldIds.stream().map(id -> schema.getField(id)).toList();
   }
 
+  public Optional<PrimaryKey> findPrimaryKey() {
+    return Optional.ofNullable(primaryKey);
+  }
+
+  /** Returns the columns of the primary key, which are none if the table has no key. */
+  public List<Field> getKeyFields() {
+    return primaryKey == null ? List.of() : primaryKey.getFields(schema);
+  }
+
+  TableDefinition replacePrimaryKey(@Nullable PrimaryKey key) {
+    return new TableDefinition(
+        schema, partitionFieldIds, lastFieldId, properties, retiredNames, key);
+  }
+
   /** Returns the greatest field id ever assigned, including those of dropped fields. */
   public int getLastFieldId() {
     return lastFieldId;
@@ -104,7 +130,8 @@ public final class TableDefinition implements Serializable {
     SortedMap<String, String> merged = new TreeMap<>(properties);
     addedProperties.forEach((key, value) -> TableProperties.validateProperty(key, value, schema));
     merged.putAll(addedProperties);
-    return new TableDefinition(schema, partitionFieldIds, lastFieldId, merged, retiredNames);
+    return new TableDefinition(
+        schema, partitionFieldIds, lastFieldId, merged, retiredNames, primaryKey);
   }
 
   /**
@@ -176,7 +203,8 @@ public final class TableDefinition implements Serializable {
       }
       SortedMap<String, String> updated = new TreeMap<>(properties);
       updated.remove(property.key());
-      return new TableDefinition(schema, partitionFieldIds, lastFieldId, updated, retiredNames);
+      return new TableDefinition(
+          schema, partitionFieldIds, lastFieldId, updated, retiredNames, primaryKey);
     }
     int[] lastId = {lastFieldId};
     Schema newSchema = SchemaEditor.applyChange(schema, change, () -> ++lastId[0]);
@@ -195,7 +223,8 @@ public final class TableDefinition implements Serializable {
             partitionFieldIds,
             lastId[0],
             TableProperties.updateColumnNames(this, newSchema),
-            names);
+            names,
+            primaryKey);
     result.checkEvolutionFrom(this);
     return result;
   }
@@ -277,6 +306,9 @@ public final class TableDefinition implements Serializable {
               .setName(retired.name())
               .setFieldId(retired.fieldId()));
     }
+    if (primaryKey != null) {
+      proto.setPrimaryKey(primaryKey.toProto());
+    }
     return proto.build();
   }
 
@@ -292,7 +324,8 @@ public final class TableDefinition implements Serializable {
         proto.getRetiredNamesList().stream()
             .map(
                 name -> new RetiredName(name.getParentFieldId(), name.getName(), name.getFieldId()))
-            .toList());
+            .toList(),
+        proto.hasPrimaryKey() ? PrimaryKey.fromProto(proto.getPrimaryKey()) : null);
   }
 
   @Override
@@ -302,7 +335,8 @@ public final class TableDefinition implements Serializable {
         && partitionFieldIds.equals(definition.partitionFieldIds)
         && lastFieldId == definition.lastFieldId
         && properties.equals(definition.properties)
-        && retiredNames.equals(definition.retiredNames);
+        && retiredNames.equals(definition.retiredNames)
+        && Objects.equals(primaryKey, definition.primaryKey);
   }
 
   @Override

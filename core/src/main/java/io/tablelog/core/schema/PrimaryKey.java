@@ -1,0 +1,86 @@
+package io.tablelog.core.schema;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tablelog.core.format.PrimaryKeyProto;
+import java.io.Serializable;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The columns by which upserts and deletes address a table's rows. Appends and statements do not
+ * enforce it.
+ *
+ * @param fieldIds top-level scalar columns that are not null and not floating-point
+ * @param sequenceFieldId the column that orders the changes of one key, or 0 if there is none
+ */
+public record PrimaryKey(List<Integer> fieldIds, int sequenceFieldId) implements Serializable {
+  private static final Set<Type> SEQUENCE_TYPES =
+      Set.of(
+          PrimitiveType.INT,
+          PrimitiveType.BIGINT,
+          PrimitiveType.DATE,
+          PrimitiveType.TIMESTAMP,
+          PrimitiveType.TIMESTAMP_NTZ);
+
+  public PrimaryKey {
+    fieldIds = List.copyOf(fieldIds);
+    checkArgument(!fieldIds.isEmpty(), "A primary key needs at least one column");
+    checkArgument(
+        Set.copyOf(fieldIds).size() == fieldIds.size(), "A primary key column is repeated");
+    checkArgument(
+        !fieldIds.contains(sequenceFieldId), "The sequence column cannot be in the primary key");
+  }
+
+  /** Returns the key's columns, in the order in which they were declared. */
+  public List<Field> getFields(Schema schema) {
+    return fieldIds.stream().map(id -> schema.getField(id)).toList();
+  }
+
+  public Optional<Field> findSequenceField(Schema schema) {
+    return sequenceFieldId == 0 ? Optional.empty() : Optional.of(schema.getField(sequenceFieldId));
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} unless a table with {@code schema} can have the key.
+   */
+  void checkColumns(Schema schema) {
+    for (int fieldId : fieldIds) {
+      Field field = getColumn(schema, fieldId, "primary key");
+      checkArgument(
+          !field.type().isNested() && !field.type().isFloatingPoint(),
+          "Column '%s' cannot be in the primary key: nested and floating-point types are not supported",
+          field.name());
+      checkArgument(!field.nullable(), "Primary key column '%s' must be not null", field.name());
+    }
+    if (sequenceFieldId != 0) {
+      Field field = getColumn(schema, sequenceFieldId, "sequence");
+      checkArgument(
+          SEQUENCE_TYPES.contains(field.type()),
+          "Sequence column '%s' has type %s; expected int, bigint, date, timestamp or timestamp_ntz",
+          field.name(),
+          field.type());
+    }
+  }
+
+  private static Field getColumn(Schema schema, int fieldId, String role) {
+    checkArgument(
+        schema.findField(fieldId).isPresent() && schema.getParentId(fieldId) == Schema.ROOT_ID,
+        "The table has no column with id=%s; a %s column cannot be dropped",
+        fieldId,
+        role);
+    return schema.getField(fieldId);
+  }
+
+  PrimaryKeyProto toProto() {
+    return PrimaryKeyProto.newBuilder()
+        .addAllFieldIds(fieldIds)
+        .setSequenceFieldId(sequenceFieldId)
+        .build();
+  }
+
+  static PrimaryKey fromProto(PrimaryKeyProto proto) {
+    return new PrimaryKey(proto.getFieldIdsList(), proto.getSequenceFieldId());
+  }
+}
