@@ -7,6 +7,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Checks a bucket's lifecycle rules and versioning. */
 final class BucketChecks {
+  /** A busy table's {@code log_hint} reaches a million versions in 12 days. */
+  private static final int MAX_NONCURRENT_DAY_COUNT = 7;
+
   private BucketChecks() {}
 
   static void checkConfiguration(S3ObjectStore store, Findings findings) throws IOException {
@@ -46,20 +49,25 @@ final class BucketChecks {
             "Add a lifecycle rule with AbortIncompleteMultipartUpload.");
   }
 
-  private static Finding checkVersioning(
-      String name, BucketConfiguration bucket, boolean isVersioned) {
+  static Finding checkVersioning(String name, BucketConfiguration bucket, boolean isVersioned) {
     if (!isVersioned) {
       return Finding.createPass(name, "the bucket keeps no old versions");
     }
-    return bucket.noncurrentExpirationDays().isPresent()
-        ? Finding.createPass(
-            name,
-            "old versions expire after "
-                + bucket.noncurrentExpirationDays().getAsInt()
-                + " days, which erasure takes in addition")
+    if (bucket.noncurrentExpirationDays().isEmpty()) {
+      return Finding.createWarning(
+          name,
+          "old versions stay, so cleanup frees no space and erased rows remain",
+          "Add a lifecycle rule with NoncurrentVersionExpiration, and without NewerNoncurrentVersions or a size filter.");
+    }
+    int dayCount = bucket.noncurrentExpirationDays().getAsInt();
+    String expiration =
+        "old versions expire after " + dayCount + " days, which erasure takes in addition";
+    return dayCount <= MAX_NONCURRENT_DAY_COUNT
+        ? Finding.createPass(name, expiration)
         : Finding.createWarning(
             name,
-            "old versions stay, so cleanup frees no space and erased rows remain",
-            "Add a lifecycle rule with NoncurrentVersionExpiration and without NewerNoncurrentVersions.");
+            expiration
+                + "; a busy table's log_hint then has so many versions that S3 may throttle the bucket",
+            "Set NoncurrentDays to at most " + MAX_NONCURRENT_DAY_COUNT + ".");
   }
 }

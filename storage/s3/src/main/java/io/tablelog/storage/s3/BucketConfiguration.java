@@ -56,7 +56,9 @@ public record BucketConfiguration(
                 rule -> prefix.startsWith(getPrefix(rule)) || getPrefix(rule).startsWith(prefix))
             .toList();
     List<LifecycleRule> coveringRules =
-        rules.stream().filter(rule -> prefix.startsWith(getPrefix(rule))).toList();
+        rules.stream()
+            .filter(rule -> prefix.startsWith(getPrefix(rule)) && !limitsSize(rule))
+            .toList();
     return new BucketConfiguration(
         rules.stream()
             .filter(BucketConfiguration::isDestructive)
@@ -99,6 +101,16 @@ public record BucketConfiguration(
     return (expiration != null && (expiration.days() != null || expiration.date() != null))
         || rule.transitions().stream()
             .anyMatch(transition -> ARCHIVE_CLASSES.contains(transition.storageClassAsString()));
+  }
+
+  private static boolean limitsSize(LifecycleRule rule) {
+    LifecycleRuleFilter filter = rule.filter();
+    if (filter == null) {
+      return false;
+    }
+    return filter.and() == null
+        ? filter.objectSizeGreaterThan() != null || filter.objectSizeLessThan() != null
+        : filter.and().objectSizeGreaterThan() != null || filter.and().objectSizeLessThan() != null;
   }
 
   /** Tablelog tags no object. */

@@ -32,12 +32,14 @@ final class CredentialSource implements AwsCredentialsProvider, SdkAutoCloseable
   private static final String INSTANCE_ROLE = "the instance role";
 
   private final String name;
-  private final Lazy<AwsCredentialsProvider> provider;
+  private final Supplier<AwsCredentialsProvider> providerFactory;
+  private volatile Lazy<AwsCredentialsProvider> provider;
   private volatile boolean hasResolved;
 
-  private CredentialSource(String name, Supplier<AwsCredentialsProvider> provider) {
+  private CredentialSource(String name, Supplier<AwsCredentialsProvider> providerFactory) {
     this.name = name;
-    this.provider = new Lazy<>(provider);
+    this.providerFactory = providerFactory;
+    this.provider = new Lazy<>(providerFactory);
   }
 
   /** Selects the source without a request. {@code httpClient} sends the requests to STS and SSO. */
@@ -53,7 +55,7 @@ final class CredentialSource implements AwsCredentialsProvider, SdkAutoCloseable
         "the role " + role.get() + ", assumed with " + base.name,
         () ->
             services.createRoleProvider(
-                base,
+                selectBaseSource(services),
                 variables.findValue(Variables.ROLE_SESSION_NAME),
                 request ->
                     request
@@ -79,6 +81,17 @@ final class CredentialSource implements AwsCredentialsProvider, SdkAutoCloseable
     } catch (RuntimeException e) {
       throw convertFailure(e);
     }
+  }
+
+  /**
+   * Discards the provider's cache if it still holds {@code expired}, and returns whether the source
+   * then gives other credentials. The old provider stays open for the threads that are using it.
+   */
+  synchronized boolean replaceCredentials(AwsCredentials expired) {
+    if (resolveCredentials().equals(expired)) {
+      provider = new Lazy<>(providerFactory);
+    }
+    return !resolveCredentials().equals(expired);
   }
 
   @Override

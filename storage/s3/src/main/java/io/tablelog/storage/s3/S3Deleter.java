@@ -92,11 +92,13 @@ final class S3Deleter implements AutoCloseable {
         });
   }
 
-  /** Sends one request. If single keys fail, it leaves only those in {@code keys} and throws. */
+  /**
+   * Sends one request, removes the confirmed deletions from {@code keys}, and throws if any key
+   * remains.
+   */
   private void sendBatch(List<String> keys) {
     Delete deletion =
         Delete.builder()
-            .quiet(true)
             .objects(keys.stream().map(key -> ObjectIdentifier.builder().key(key).build()).toList())
             .build();
     DeleteObjectsResponse response =
@@ -111,22 +113,27 @@ final class S3Deleter implements AutoCloseable {
                             .bucket(transport.getBucket())
                             .delete(deletion)
                             .overrideConfiguration(overrides)));
-    List<S3Error> errors =
-        response.errors().stream().filter(error -> !"NoSuchKey".equals(error.code())).toList();
-    if (errors.isEmpty()) {
-      return;
+    response.deleted().forEach(deleted -> keys.removeIf(key -> key.equals(deleted.key())));
+    List<S3Error> errors = new ArrayList<>();
+    for (S3Error error : response.errors()) {
+      if ("NoSuchKey".equals(error.code())) {
+        keys.removeIf(key -> key.equals(error.key()));
+      } else {
+        errors.add(error);
+      }
     }
-    List<String> failedKeys = errors.stream().map(S3Error::key).toList();
-    // An error that names no requested key could refer to any of them.
-    if (keys.containsAll(failedKeys)) {
-      keys.retainAll(failedKeys);
+    if (keys.isEmpty()) {
+      return;
     }
     throw errors.stream()
         .map(S3Errors::convertDeleteError)
         .min(
             Comparator.comparing(StorageException::isRetryable)
                 .thenComparing(failure -> !(failure instanceof ThrottledException)))
-        .orElseThrow();
+        .orElseGet(
+            () ->
+                new StorageException(
+                    "DeleteObjects did not confirm the deletion of " + keys.get(0), true));
   }
 
   private void waitForRate(int keyCount) {

@@ -66,6 +66,12 @@ final class S3Errors {
     return response.statusCode() == 404 && getCode(response).equals("NoSuchKey");
   }
 
+  /** The response to a HEAD has no body, and so no error code. */
+  static boolean mayReportExpiredToken(AwsServiceException response) {
+    return response.statusCode() == 400
+        && Set.of("ExpiredToken", "TokenRefreshRequired", "").contains(getCode(response));
+  }
+
   /** Returns the error code, or {@code ""} for a response without one. */
   static String getCode(AwsServiceException response) {
     return Objects.toString(response.awsErrorDetails().errorCode(), "");

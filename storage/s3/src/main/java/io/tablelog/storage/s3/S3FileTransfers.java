@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
@@ -40,10 +41,24 @@ final class S3FileTransfers {
   }
 
   void uploadFile(String key, Path source) {
+    var unused =
+        restartUploads(
+            key,
+            () -> {
+              attemptUpload(key, source);
+              return true;
+            });
+  }
+
+  boolean uploadFileIfMatch(String key, Path source, Optional<String> expectedEtag) {
+    return restartUploads(key, () -> attemptConditionalUpload(key, source, expectedEtag));
+  }
+
+  /** Repeats {@code upload}, with a new upload id, while it loses its id. */
+  private static boolean restartUploads(String key, BooleanSupplier upload) {
     for (int attempt = 1; ; attempt++) {
       try {
-        attemptUpload(key, source);
-        return;
+        return upload.getAsBoolean();
       } catch (UploadLostException e) {
         if (attempt == MAX_UPLOAD_ATTEMPTS) {
           throw new StorageException("Cannot complete the multipart upload of " + key, true, e);
@@ -66,7 +81,7 @@ final class S3FileTransfers {
     }
   }
 
-  boolean uploadFileIfMatch(String key, Path source, Optional<String> expectedEtag) {
+  private boolean attemptConditionalUpload(String key, Path source, Optional<String> expectedEtag) {
     try (InputStream input = Files.newInputStream(source)) {
       uploadMultipart(
           key,
@@ -78,7 +93,7 @@ final class S3FileTransfers {
     } catch (IOException e) {
       throw new StorageException("Cannot read the upload source " + source + ": " + e, false, e);
     } catch (StorageException e) {
-      if (e instanceof UploadLostException
+      if ((e instanceof UploadLostException lost && lost.mayHaveCompleted)
           || (e.getCause() instanceof S3Exception response && response.statusCode() == 412)) {
         return false;
       }
@@ -203,7 +218,10 @@ final class S3FileTransfers {
           } catch (S3Exception response) {
             if (response.statusCode() == 404 || S3Errors.getCode(response).equals("NoSuchUpload")) {
               // An attempt whose response was lost may have consumed the upload id.
-              throw new UploadLostException(key);
+              throw new UploadLostException(key, /* mayHaveCompleted= */ true);
+            }
+            if (response.statusCode() == 409) {
+              throw new UploadLostException(key, /* mayHaveCompleted= */ false);
             }
             throw response;
           }
@@ -219,8 +237,11 @@ final class S3FileTransfers {
   private static final class UploadLostException extends StorageException {
     private static final long serialVersionUID = 1L;
 
-    UploadLostException(String key) {
+    final boolean mayHaveCompleted;
+
+    UploadLostException(String key, boolean mayHaveCompleted) {
       super("The multipart upload of " + key + " no longer exists", false);
+      this.mayHaveCompleted = mayHaveCompleted;
     }
   }
 }

@@ -16,6 +16,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import org.apache.http.NoHttpResponseException;
 import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
@@ -120,6 +121,7 @@ final class S3Transport implements AutoCloseable {
   <T> T sendRequest(SdkHttpMethod method, String key, int bodyByteCount, Call<T> call) {
     S3Client startedClient = awaitClient();
     for (int attempt = 1; ; attempt++) {
+      AwsCredentials usedCredentials = awaitCredentials();
       if (isRead(method)) {
         readLimiter.acquirePermit();
       }
@@ -136,8 +138,7 @@ final class S3Transport implements AutoCloseable {
         responded = response.statusCode() < 500 || anonymous instanceof ThrottledException;
         lastFailure =
             Optional.of(anonymous).filter(StorageException::isRetryable).map(Throwable::getMessage);
-        // The SDK signs the next request with the time of the service that rejected this one.
-        if (attempt == MAX_SEND_ATTEMPTS || !response.isClockSkewException()) {
+        if (attempt == MAX_SEND_ATTEMPTS || !canSignAgain(response, usedCredentials)) {
           throw S3Errors.convertResponse(describeRequest(method, key), response);
         }
       } catch (SdkException
@@ -165,7 +166,8 @@ final class S3Transport implements AutoCloseable {
       return sendRequest(SdkHttpMethod.PUT, key, bodyByteCount, call);
     }
     // The start of the client must not count as the upload's time.
-    var unused = awaitClient();
+    var unusedClient = awaitClient();
+    var unusedCredentials = awaitCredentials();
     UploadWindow.Upload upload =
         uploadWindow.enqueueUpload(bodyByteCount, computeUploadTimeout(bodyByteCount));
     upload.admission.join();
@@ -228,6 +230,13 @@ final class S3Transport implements AutoCloseable {
     return failure instanceof ConnectException || (connectionClosed && isRead(method));
   }
 
+  /** The SDK signs the next request with the time of a service that has rejected this one's. */
+  private boolean canSignAgain(AwsServiceException response, AwsCredentials usedCredentials) {
+    return response.isClockSkewException()
+        || (S3Errors.mayReportExpiredToken(response)
+            && credentials.replaceCredentials(usedCredentials));
+  }
+
   private static boolean isRead(SdkHttpMethod method) {
     return method == SdkHttpMethod.GET || method == SdkHttpMethod.HEAD;
   }
@@ -243,14 +252,19 @@ final class S3Transport implements AutoCloseable {
     return CompletableFuture.supplyAsync(factory, S3Transport::startThread);
   }
 
-  /** Waits for the client and for credentials, so that neither counts as an endpoint's latency. */
-  private S3Client awaitClient() {
+  /** Resolves credentials before a request, so that the time is not an endpoint's latency. */
+  private AwsCredentials awaitCredentials() {
     try {
-      var unused = credentials.resolveCredentials();
-      return client.join();
+      return credentials.resolveCredentials();
     } catch (StorageException e) {
       lastFailure = Optional.of(e).filter(StorageException::isRetryable).map(Throwable::getMessage);
       throw e;
+    }
+  }
+
+  private S3Client awaitClient() {
+    try {
+      return client.join();
     } catch (CompletionException e) {
       throw new StorageException("Cannot create the S3 client: " + e.getCause(), false, e);
     }

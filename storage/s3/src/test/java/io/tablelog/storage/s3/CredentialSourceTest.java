@@ -69,6 +69,38 @@ class CredentialSourceTest {
   }
 
   @Test
+  void replacesCredentialsThatTheServiceReportsAsExpired() {
+    identityService.setScript(
+        request ->
+            Response.createSuccess(
+                grantRole(request)
+                    .body()
+                    .replace("role-token", "token-" + identityService.getRequests().size())));
+    service.setScript(
+        request ->
+            request.getHeader("X-Amz-Security-Token").equals("token-1")
+                ? Response.createError(400, "ExpiredToken")
+                : Response.createSuccess(""));
+    try (ObjectStore store = openStoreWithRole()) {
+      store.putObject("first", new byte[1]).join();
+      store.putObject("second", new byte[1]).join();
+    }
+    assertThat(service.getRequests())
+        .extracting(request -> request.getHeader("X-Amz-Security-Token"))
+        .containsExactly("token-1", "token-2", "token-2");
+  }
+
+  @Test
+  void reportsAnExpiredTokenThatItsSourceCannotReplace() {
+    service.setScript(request -> Response.createError(400, "ExpiredToken"));
+    try (ObjectStore store = service.openStore(Map.of(Variables.SESSION_TOKEN, "token"))) {
+      assertThatThrownBy(store.putObject("key", new byte[1])::join)
+          .hasMessageContaining("ExpiredToken");
+    }
+    assertThat(service.getRequests()).hasSize(1);
+  }
+
+  @Test
   void reportsThrottlingByStsAndRecovers() {
     identityService.setScript(request -> createStsError(400, "Throttling", "Rate exceeded"));
     Map<String, String> environment = service.createEnvironment();

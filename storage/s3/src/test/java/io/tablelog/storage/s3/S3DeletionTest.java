@@ -29,8 +29,8 @@ class S3DeletionTest {
         request ->
             Response.createSuccess(
                 service.getRequests().size() == 1
-                    ? "<DeleteResult><Error><Key>second</Key><Code>SlowDown</Code></Error></DeleteResult>"
-                    : "<DeleteResult/>"));
+                    ? "<DeleteResult><Deleted><Key>first</Key></Deleted><Deleted><Key>third</Key></Deleted><Error><Key>second</Key><Code>SlowDown</Code></Error></DeleteResult>"
+                    : "<DeleteResult><Deleted><Key>second</Key></Deleted></DeleteResult>"));
     try (ObjectStore store = service.openStore(Map.of())) {
       store.deleteObjects(List.of("first", "second", "third")).join();
     }
@@ -40,6 +40,28 @@ class S3DeletionTest {
     assertThat(service.getRequests().get(1).body())
         .contains("second")
         .doesNotContain("first", "third");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "<DeleteResult/>",
+        "<DeleteResult><Deleted><Key>other</Key></Deleted></DeleteResult>"
+      })
+  void resendsAKeyWhoseDeletionIsNotConfirmed(String firstBody) {
+    service.setScript(
+        request ->
+            Response.createSuccess(
+                service.getRequests().size() == 1
+                    ? firstBody
+                    : "<DeleteResult><Error><Key>key</Key><Code>NoSuchKey</Code></Error></DeleteResult>"));
+    try (ObjectStore store = service.openStore(Map.of())) {
+      store.deleteObjects(List.of("key")).join();
+    }
+    assertThat(service.getRequests())
+        .hasSize(2)
+        .noneMatch(request -> request.body().contains("Quiet"));
   }
 
   /** In virtual time, against a limit that other writers use in part. */

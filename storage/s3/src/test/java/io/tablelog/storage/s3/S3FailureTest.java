@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -170,17 +171,46 @@ class S3FailureTest {
                     exchange,
                     200,
                     "<DeleteResult>"
-                        + (requestCount.get() < 3 ? failure : "")
+                        + (requestCount.get() < 3 ? failure : "<Deleted><Key>key</Key></Deleted>")
                         + "</DeleteResult>"));
     openStore(endpoint).deleteObjects(List.of("key")).join();
     assertThat(requestCount).hasValue(3);
   }
 
   @Test
-  void acceptsQuietDeleteResponseWithoutBody() throws IOException {
-    URI endpoint = startServer(exchange -> sendBody(exchange, 200, ""));
-    openStore(endpoint).deleteObjects(List.of("key")).join();
-    assertThat(requestCount).hasValue(1);
+  void restartsAConditionalUploadAfterAConflict(@TempDir Path directory) throws IOException {
+    AtomicInteger startCount = new AtomicInteger();
+    AtomicInteger conflictCount = new AtomicInteger();
+    URI endpoint =
+        startServer(
+            exchange -> {
+              String query = exchange.getRequestURI().getQuery();
+              if (!exchange.getRequestMethod().equals("POST")) {
+                exchange.getResponseHeaders().add("ETag", "part");
+                sendBody(exchange, 200, "");
+              } else if (query.startsWith("uploads")) {
+                sendBody(
+                    exchange,
+                    200,
+                    "<InitiateMultipartUploadResult><UploadId>%d</UploadId></InitiateMultipartUploadResult>"
+                        .formatted(startCount.incrementAndGet()));
+              } else if (!query.equals("uploadId=1")) {
+                sendBody(
+                    exchange,
+                    200,
+                    "<CompleteMultipartUploadResult><ETag>whole</ETag></CompleteMultipartUploadResult>");
+              } else if (conflictCount.incrementAndGet() == 1) {
+                sendError(exchange, 409, "ConditionalRequestConflict");
+              } else {
+                sendError(exchange, 404, "NoSuchUpload");
+              }
+            });
+    Path source = Files.write(directory.resolve("source"), new byte[1]);
+
+    assertThat(openStore(endpoint).uploadFileIfMatch("key", source, Optional.empty()).join())
+        .isTrue();
+    assertThat(startCount).hasValue(2);
+    assertThat(conflictCount).hasValue(1);
   }
 
   @Test
