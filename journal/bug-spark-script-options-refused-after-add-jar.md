@@ -6,6 +6,6 @@
 
 **Cause.** The check for options that Spark drops compared a write with every `INSERT` of its SQL text, which is the whole script.
 
-**Fix.** It compares the write with the statement that contains its plan's source positions.
+**Fix.** It then compared the write with the statement that contained its plan's source positions. The check was deleted when the catalog became [read-only after `ADD JAR`](spark-session-rules.md).
 
-**Test.** `RerunTest.appliesTheOptionsOfEachScriptStatementWithoutTheExtension`.
+**Test.** `RerunTest.appliesTheOptionsOfEachScriptStatement` and `AddJarTest`.

@@ -20,7 +20,7 @@ Spark then adds casts that match struct members by position. A rule removes them
 the command from the optimizer, because each attempt must plan its source on its own read version.
 
 We first let statements fail in sessions without the rules. But a planner strategy can be added to a running session, and the command's execution
-still has the analyzed plan, so they now also run after `ADD JAR`.
+still has the analyzed plan, so one release also ran them after `ADD JAR`. That was [withdrawn](spark-session-rules.md).
 
 Three mistakes on the way:
 

@@ -6,9 +6,10 @@ import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 import io.tablelog.client.TableExistsException;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.core.schema.TableDefinition;
-import io.tablelog.spark.extension.PlanRowChanges;
+import io.tablelog.spark.extension.RefuseCaching;
 import io.tablelog.spark.procedure.Procedures;
 import io.tablelog.spark.session.CachedTables;
+import io.tablelog.spark.session.ConnectorRules;
 import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.SparkVersions;
 import io.tablelog.spark.session.TableVersion;
@@ -17,7 +18,6 @@ import io.tablelog.spark.session.WarehouseCatalog;
 import io.tablelog.spark.session.WriterApi;
 import io.tablelog.spark.write.CreationWrite;
 import io.tablelog.spark.write.CreationWrite.ExistingTableAction;
-import io.tablelog.spark.write.SchemaEvolution;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
@@ -60,7 +60,7 @@ public final class TablelogCatalog
   @Override
   public void initialize(String catalogName, CaseInsensitiveStringMap catalogOptions) {
     SparkVersions.checkSupported();
-    PlanRowChanges.ensureRegistered();
+    RefuseCaching.registerIfRequired();
     name = catalogName;
     options = catalogOptions;
   }
@@ -94,8 +94,6 @@ public final class TablelogCatalog
 
   @Override
   public Table loadTable(Identifier identifier) throws NoSuchTableException {
-    // Some releases of Spark 4.1 do not load a write's target again if its query reads it.
-    PlanRowChanges.ensureRegistered();
     // DataFrameWriter.save loads its target without privileges.
     if (WriterApi.WRITE.isCaller("saveCommand"::equals)) {
       return new TablelogTable(qualifyName(identifier), loadHead(identifier));
@@ -113,12 +111,8 @@ public final class TablelogCatalog
   @Override
   public Table loadTable(Identifier identifier, Set<TableWritePrivilege> privileges)
       throws NoSuchTableException {
-    PlanRowChanges.ensureRegistered();
-    TablelogTable table = new TablelogTable(qualifyName(identifier), loadHead(identifier));
-    if (WriterApi.WRITE.isCaller("insertIntoCommand"::equals)) {
-      table.markInsertIntoTarget();
-    }
-    return table;
+    ConnectorRules.checkWritable();
+    return new TablelogTable(qualifyName(identifier), loadHead(identifier));
   }
 
   @Override
@@ -168,6 +162,7 @@ public final class TablelogCatalog
   @Override
   public Table createTable(Identifier identifier, TableInfo info)
       throws TableAlreadyExistsException, NoSuchNamespaceException {
+    ConnectorRules.checkWritable();
     Optional<TableVersion> sink =
         WriterApi.WRITE_STREAM.isCaller() ? findHead(identifier) : Optional.empty();
     if (sink.isPresent()) {
@@ -229,6 +224,7 @@ public final class TablelogCatalog
       TableInfo info,
       ExistingTableAction action,
       Optional<TableVersion> replaced) {
+    ConnectorRules.checkWritable();
     TableDefinition definition =
         replaced
             .map(table -> ReplacedDefinitions.createReplacement(table.getDefinition(), info))
@@ -247,6 +243,7 @@ public final class TablelogCatalog
   @Override
   public Table alterTable(Identifier identifier, TableChange... changes)
       throws NoSuchTableException {
+    ConnectorRules.checkWritable();
     // Spark's own schema evolution happens while a statement is analyzed, which EXPLAIN does too.
     checkArgument(
         DriverResources.getCurrent()
@@ -269,6 +266,7 @@ public final class TablelogCatalog
 
   @Override
   public boolean dropTable(Identifier identifier) {
+    ConnectorRules.checkWritable();
     if (!namespaceExists(identifier.namespace())) {
       return false;
     }
@@ -290,7 +288,7 @@ public final class TablelogCatalog
     // Without the connector's rules, a query could read one version for each spelling.
     return namespace.length == 1
         && (namespace[0].equals(NAMESPACE)
-            || (namespace[0].equalsIgnoreCase(NAMESPACE) && SchemaEvolution.hasAnalyzerRule()));
+            || (namespace[0].equalsIgnoreCase(NAMESPACE) && ConnectorRules.areInstalled()));
   }
 
   private void checkNamespace(String[] namespace) throws NoSuchNamespaceException {
@@ -342,6 +340,7 @@ public final class TablelogCatalog
 
   @Override
   public UnboundProcedure loadProcedure(Identifier identifier) {
+    ConnectorRules.checkWritable();
     checkArgument(
         Arrays.equals(identifier.namespace(), new String[] {PROCEDURE_NAMESPACE}),
         "Procedures are in the namespace %s.%s; found %s",

@@ -5,17 +5,16 @@ import io.tablelog.spark.convert.Expressions;
 import io.tablelog.spark.convert.HiddenColumn;
 import io.tablelog.spark.read.QueryScanBuilder;
 import io.tablelog.spark.session.CachedTables;
+import io.tablelog.spark.session.ConnectorRules;
 import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
-import io.tablelog.spark.session.WriterApi;
 import io.tablelog.spark.statement.Commands;
 import io.tablelog.spark.statement.StatementRunner;
 import io.tablelog.spark.write.SchemaEvolution;
 import io.tablelog.spark.write.SinkRun;
 import io.tablelog.spark.write.TablelogWriteBuilder;
-import io.tablelog.spark.write.WriteStatements;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
@@ -63,9 +62,6 @@ class TablelogTable
   /** The session in which {@link TablelogFormat} resolved a stream's path to this table. */
   private @Nullable SparkSession resolvingSession;
 
-  /** Whether {@code insertInto} loaded this table itself, and so passes its options. */
-  private boolean isInsertIntoTarget;
-
   TablelogTable(String name, TableVersion version) {
     this(name, version, CachedTables.getRefreshCount());
   }
@@ -80,10 +76,6 @@ class TablelogTable
     this.name = name;
     this.version = version;
     this.pinned = pinned;
-  }
-
-  void markInsertIntoTarget() {
-    isInsertIntoTarget = true;
   }
 
   void setResolvingSession(SparkSession session) {
@@ -107,6 +99,7 @@ class TablelogTable
 
   @Override
   public TableVersion mergeColumns(StructType input) {
+    ConnectorRules.checkWritable();
     var definition = version.table().getSnapshot().getDefinition();
     var changes = SchemaEvolution.findChanges(definition.getSchema(), input);
     if (changes.length > 0) {
@@ -193,6 +186,7 @@ class TablelogTable
 
   @Override
   public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
+    ConnectorRules.checkWritable();
     SparkSession session =
         StreamingQueries.findCurrentQuery()
             .filter(
@@ -204,16 +198,12 @@ class TablelogTable
     if (!session.equals(resolvingSession)) {
       TablelogFormat.checkTargetPath(info.options().get("path"), name, session);
     }
-    if (!isInsertIntoTarget
-        && !SchemaEvolution.hasAnalyzerRule()
-        && WriterApi.WRITE.isCaller("insertInto"::equals)) {
-      throw WriteStatements.createDroppedOptionsError(name);
-    }
     return new TablelogWriteBuilder(version, info);
   }
 
   @Override
   public boolean truncateTable() {
+    ConnectorRules.checkWritable();
     DriverResources.getCurrent()
         .findExecution()
         .ifPresent(statement -> Commands.checkTruncation(statement.analyzed()));

@@ -11,11 +11,8 @@ import java.time.Instant;
 import java.util.List;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
-import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.QueryExecution$;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogTest extends SparkFixture {
   @Test
@@ -182,11 +179,8 @@ class CatalogTest extends SparkFixture {
         .containsExactlyInAnyOrder(1, 2, 1, 2);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void altersTheHeadDespiteMaxStaleness(boolean hasExtension) {
-    spark = hasExtension ? spark : createSessionWithoutExtension();
-    SparkSession.setActiveSession(spark);
+  @Test
+  void altersTheHeadDespiteMaxStaleness() {
     spark.conf().set("spark.sql.catalog.lake.max-staleness", "1h");
     runSql("CREATE TABLE t (id INT)");
     for (String name : List.of("t", "IDENTIFIER('lake.default.' || 't')")) {

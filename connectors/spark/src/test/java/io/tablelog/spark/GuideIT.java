@@ -26,17 +26,18 @@ class GuideIT extends SparkFixture {
    */
   @Test
   void submitsWithOptionsOfShellExample() throws Exception {
-    submitStatements(Examples.readScript(PAGE));
+    submitStatements(
+        "CREATE TABLE lake.default.t AS SELECT id FROM range(100)", Examples.readScript(PAGE));
   }
 
   @Test
-  void writesAfterAddJar() throws Exception {
+  void readsAfterAddJar() throws Exception {
+    runSql("CREATE TABLE t AS SELECT id FROM range(100)");
     String jar = "spark/target/tablelog-spark.jar";
-    submitStatements(
-        "setup='ADD JAR " + jar + "'\n" + Examples.readScript(PAGE).replace("--jars " + jar, ""));
+    submitStatements("ADD JAR " + jar, Examples.readScript(PAGE).replace("--jars " + jar, ""));
   }
 
-  private void submitStatements(String example) throws Exception {
+  private void submitStatements(String firstStatement, String example) throws Exception {
     String sparkClassPath =
         Splitter.on(File.pathSeparator)
             .splitToStream(System.getProperty("java.class.path"))
@@ -51,11 +52,11 @@ class GuideIT extends SparkFixture {
           "${arguments[@]}" "$@" --master 'local[1]' --conf spark.ui.enabled=false \\
             --conf spark.driver.host=127.0.0.1 --conf spark.driver.bindAddress=127.0.0.1 \\
             --conf spark.sql.warehouse.dir=spark/target/spark-warehouse \\
-            --class io.tablelog.spark.SqlApplication spark-internal ${setup:+"$setup"} \\
-            'CREATE TABLE lake.default.t AS SELECT id FROM range(100)' \\
+            --class io.tablelog.spark.SqlApplication spark-internal "$setup" \\
             'SELECT sum(id) AS total FROM lake.default.t'
         }
         """
+            + "setup='%s'\n".formatted(firstStatement)
             + example.replace("/tmp/", directory + "/");
 
     assertThat(Examples.runScript(script, Examples.REPOSITORY, command)).contains("| 4950|");

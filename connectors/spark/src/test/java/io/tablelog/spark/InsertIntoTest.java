@@ -53,20 +53,7 @@ class InsertIntoTest extends SparkFixture {
   }
 
   @Test
-  void refusesAnUnqualifiedNameWithoutAnActiveSessionOrTheExtension() {
-    spark = createSessionWithoutExtension();
-    SparkSession.clearActiveSession();
-    assertThatThrownBy(() -> createOverwrite().insertInto("t"))
-        .hasMessageContaining("drops the options");
-    createOverwrite().insertInto("lake.default.t");
-    assertThat(queryRows("TABLE t")).containsExactlyInAnyOrder("0", "1", "2");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void refusesAView(boolean hasExtension) {
-    spark = hasExtension ? spark : createSessionWithoutExtension();
-    SparkSession.setActiveSession(spark);
+  void refusesAView() {
     spark.table("t").createOrReplaceTempView("v");
     runSql("USE spark_catalog");
     assertThatThrownBy(() -> createOverwrite().insertInto("v"))

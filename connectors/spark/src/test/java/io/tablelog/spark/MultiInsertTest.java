@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.CommitConflictException;
 import java.util.List;
-import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,14 +39,12 @@ class MultiInsertTest extends SparkFixture {
       delimiter = '|',
       textBlock =
           """
-          true | FROM t | SELECT id WHERE id < 2
-          false | FROM t | SELECT id WHERE id < 2
-          true | WITH source AS (TABLE t) FROM source | SELECT id WHERE id < 2
-          true | FROM (SELECT DISTINCT * FROM t) | SELECT id WHERE id < 2
-          true | FROM range(2, 4) JOIN (SELECT 2 AS p) ON id = p | SELECT explode((SELECT collect_list(id) FROM t WHERE id < 2))
+          FROM t | SELECT id WHERE id < 2
+          WITH source AS (TABLE t) FROM source | SELECT id WHERE id < 2
+          FROM (SELECT DISTINCT * FROM t) | SELECT id WHERE id < 2
+          FROM range(2, 4) JOIN (SELECT 2 AS p) ON id = p | SELECT explode((SELECT collect_list(id) FROM t WHERE id < 2))
           """)
-  void readsTheSameVersionInADirectoryBranch(boolean hasExtension, String source, String query) {
-    selectSession(hasExtension);
+  void readsTheSameVersionInADirectoryBranch(String source, String query) {
     runSql(source + " INSERT OVERWRITE t SELECT * WHERE id >= 2 " + overwriteDirectory(query));
     assertThat(readDirectory()).containsExactlyInAnyOrder("0", "1");
     assertIds("2");
@@ -105,9 +102,8 @@ class MultiInsertTest extends SparkFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
-  void refusesARerunBeforeItOverwritesADirectory(boolean hasExtension, boolean directoryIsFirst) {
-    selectSession(hasExtension);
+  @ValueSource(booleans = {true, false})
+  void refusesARerunBeforeItOverwritesADirectory(boolean directoryIsFirst) {
     String pattern = directoryIsFirst ? "FROM t %2$s %1$s" : "FROM t %s %s";
     String branch = "INSERT OVERWRITE t PARTITION (p = 2) SELECT 12 WHERE p = 0";
     String statement = pattern.formatted(branch, overwriteDirectory("SELECT id WHERE p = 2"));
@@ -121,13 +117,6 @@ class MultiInsertTest extends SparkFixture {
     runSql(pattern.formatted(branch, overwriteDirectory("SELECT id WHERE p = 1")));
     assertThat(readDirectory()).containsExactly("1");
     assertIds("0", "1", "12");
-  }
-
-  private void selectSession(boolean hasExtension) {
-    if (!hasExtension) {
-      spark = createSessionWithoutExtension();
-      SparkSession.setActiveSession(spark);
-    }
   }
 
   private String overwriteDirectory(String query) {

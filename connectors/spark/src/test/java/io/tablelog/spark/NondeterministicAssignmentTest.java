@@ -1,8 +1,8 @@
 package io.tablelog.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tablelog.testing.KnownBugs;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.spark.sql.api.java.UDF0;
@@ -97,12 +97,32 @@ class NondeterministicAssignmentTest extends SparkFixture {
     assertThat(queryRows("SELECT a = b FROM t")).containsExactly("true");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH %s UPDATE t SET a = (SELECT max(u) FROM c), b = (SELECT min(u) FROM c)",
+        "WITH %s DELETE FROM t WHERE EXISTS (SELECT 1 FROM c, c y WHERE c.u <> y.u)",
+        "WITH %s, d AS (TABLE c) UPDATE t SET a = (TABLE c), b = (TABLE d)",
+        "WITH %s MERGE INTO t USING c ON true WHEN MATCHED THEN UPDATE SET a = c.u, b = (TABLE c)",
+        "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 2), %s MERGE INTO t USING (SELECT c.u a, y.u b FROM c, c y, r WHERE n = 2) ON true WHEN MATCHED THEN UPDATE SET *"
+      })
+  void refusesToEvaluateANondeterministicCteTwice(String statement) {
+    runSql("CREATE TABLE t AS SELECT 'a' AS a, 'b' AS b");
+
+    assertThatThrownBy(() -> runSql(statement.formatted("c AS (SELECT uuid() AS u)")))
+        .hasMessageContaining("nondeterministic CTE");
+    assertThat(queryRows("TABLE t")).containsExactly("a,b");
+    runSql(statement.formatted("c AS (SELECT 'constant' AS u)"));
+  }
+
   @Test
-  void evaluatesACteOfSeveralAssignmentsOnce() throws Exception {
-    runWithRandomCte("%s UPDATE t SET a = (SELECT max(u) FROM c), b = (SELECT min(u) FROM c)");
-    KnownBugs.expectFailure(
-        "spark-merge-evaluates-cte-twice",
-        () -> assertThat(queryRows("SELECT a = b FROM t")).containsExactly("true"));
+  void evaluatesACteThatOneSubqueryDefinesOnce() {
+    runWithRandomCte("UPDATE t SET a = (%s SELECT max(u) FROM c JOIN c y USING (u)), b = uuid()");
+  }
+
+  @Test
+  void acceptsOneReferenceToANondeterministicCte() {
+    runWithRandomCte("%s UPDATE t SET a = (SELECT max(u) FROM c), b = uuid()");
   }
 
   private void runWithRandomCte(String statement) {

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Observation;
-import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.functions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -176,9 +175,7 @@ class RerunTest extends SparkFixture {
   }
 
   @Test
-  void appliesTheOptionsOfEachScriptStatementWithoutTheExtension() {
-    spark = createSessionWithoutExtension();
-    SparkSession.setActiveSession(spark);
+  void appliesTheOptionsOfEachScriptStatement() {
     String script =
         """
         BEGIN
@@ -191,35 +188,9 @@ class RerunTest extends SparkFixture {
         """;
     runSql("SET spark.sql.scripting.enabled=true", script, script);
     spark.table("t").createOrReplaceTempView("v");
-    assertThatThrownBy(
-            () ->
-                runSql(
-                    "BEGIN INSERT INTO t VALUES (4); INSERT OVERWRITE v WITH (replaceWhere 'id = 5') VALUES (5); END"))
-        .hasMessageContaining("require the connector's jar");
-    assertThat(queryRows("TABLE t")).containsExactlyInAnyOrder("1", "2", "3", "3", "4");
-  }
-
-  @Test
-  void recognizesRerunAfterAddColumnWithoutTheExtension() throws Exception {
-    spark = createSessionWithoutExtension();
-    SparkSession.setActiveSession(spark);
-    runBatch(1, "INSERT INTO t SELECT 1");
-    runSql("ALTER TABLE t ADD COLUMN tag STRING");
-    runBatch(1, "INSERT INTO t SELECT 1");
-    assertLastCommit(2, true);
-    spark = createSessionWithoutExtension();
-    SparkSession.setActiveSession(spark);
-    spark.conf().unset("spark.sql.defaultCatalog");
-    runSql("USE lake");
-    runBatch(1, "INSERT INTO t SELECT 1");
-    assertLastCommit(2, true);
-    spark = createSessionWithoutExtension();
-    SparkSession.setActiveSession(spark);
-    spark.conf().unset("spark.sql.defaultCatalog");
-    expectFailureOnSpark41(
-        "reports-rerun-after-add-column-fails",
-        () -> runBatch(1, "INSERT INTO lake.default.t SELECT 1"));
-    assertThat(queryRows("TABLE lake.default.t")).containsExactly("1,null");
+    runSql(
+        "BEGIN INSERT INTO t VALUES (4); INSERT OVERWRITE v WITH (replaceWhere 'id = 5') VALUES (5); END");
+    assertThat(queryRows("TABLE t")).containsExactlyInAnyOrder("1", "2", "3", "3", "4", "5");
   }
 
   @ParameterizedTest

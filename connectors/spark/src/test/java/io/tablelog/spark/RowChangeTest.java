@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.spark.sql.Column;
-import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.DataTypes;
@@ -126,25 +125,6 @@ class RowChangeTest extends SparkFixture {
                 runSql(
                     "MERGE INTO a USING (SELECT run_hook(id) id, 'y' note FROM range(1)) s ON a.id = s.id WHEN NOT MATCHED THEN INSERT *"))
         .hasMessageContaining("run it again");
-  }
-
-  @Test
-  void isRightOrFailsWithoutTheExtension() {
-    spark = createSessionWithoutExtension();
-    SparkSession.setActiveSession(spark);
-    registerKeyFunction();
-    runSql(
-        UPSERT.formatted("", "SELECT id, 'new' v FROM (" + CHANGING_KEYS + ")"),
-        "UPDATE t SET v = current_date() WHERE id IN (" + CHANGING_KEYS + ")",
-        "DELETE FROM t WHERE id = 7");
-    assertCounts(3, 4);
-    runSql(
-        UPSERT.formatted("WITH SCHEMA EVOLUTION", "SELECT 0L id, 'new' v, struct(1 a, 2 b) added"),
-        "UPDATE t SET added = struct(3 b, 4 a) WHERE id = 0");
-    assertThat(queryRows("SELECT id FROM t WHERE added.a = 4")).containsExactly("0");
-    runSql("SET spark.databricks.delta.schema.autoMerge.enabled=true");
-    assertThatThrownBy(() -> runSql(UPSERT.formatted("", "SELECT *, 6 other FROM t")))
-        .hasMessageContaining("when Spark starts");
   }
 
   @Test
@@ -591,13 +571,10 @@ class RowChangeTest extends SparkFixture {
   }
 
   @Test
-  void assignsAReorderedStructWithoutTheExtension() throws Exception {
+  void assignsAReorderedStruct() {
     String update = "UPDATE u SET s = named_struct('tags', array('b'), 'id', 2)";
     runSql("CREATE TABLE u AS SELECT named_struct('id', 1, 'tags', array('a')) AS s", update);
     assertThat(queryRows("SELECT s.id, s.tags[0] FROM u")).containsExactly("2,b");
-    spark = createSessionWithoutExtension();
-    SparkSession.setActiveSession(spark);
-    expectFailureOnSpark41("spark-add-jar-refuses-reordered-struct", () -> runSql(update));
     runSql("UPDATE u SET s = named_struct('tags', array('c'), 'id', 3)");
     assertThat(queryRows("SELECT s.id, s.tags[0] FROM u")).containsExactly("3,c");
     runSql(
@@ -618,11 +595,8 @@ class RowChangeTest extends SparkFixture {
         .merge();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void deletesFromAViewOnlyIfItHasAllRowsOfTheTable(boolean hasExtension) {
-    spark = hasExtension ? spark : createSessionWithoutExtension();
-    SparkSession.setActiveSession(spark);
+  @Test
+  void deletesFromAViewOnlyIfItHasAllRowsOfTheTable() {
     runSql(
         "CREATE TABLE u PARTITIONED BY (p) AS SELECT id, id % 2 AS p FROM range(200000)",
         "CREATE TEMPORARY VIEW even AS SELECT * FROM u WHERE p = 0",

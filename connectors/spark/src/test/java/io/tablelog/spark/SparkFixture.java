@@ -1,13 +1,10 @@
 package io.tablelog.spark;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-
 import io.tablelog.client.Catalog;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.StorageAccess;
-import io.tablelog.testing.KnownBugs;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -120,16 +117,6 @@ abstract class SparkFixture {
   void runSql(String... statements) {
     for (String statement : statements) {
       spark.sql(statement);
-    }
-  }
-
-  /** Expects {@code action} to show the bug {@code bugName} on Spark 4.1, and to succeed on 4.2. */
-  void expectFailureOnSpark41(String bugName, Runnable action) throws Exception {
-    if (spark.version().startsWith("4.1.")) {
-      KnownBugs.expectFailure(
-          bugName, () -> assertThatCode(action::run).doesNotThrowAnyException());
-    } else {
-      action.run();
     }
   }
 

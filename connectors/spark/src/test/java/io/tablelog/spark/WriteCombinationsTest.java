@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
-import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -74,15 +73,7 @@ class WriteCombinationsTest extends SparkFixture {
   @ParameterizedTest
   @EnumSource
   void writesExactlyTheExpectedRows(Syntax syntax) {
-    checkWrites(listWrites(syntax), /* hasExtension= */ true);
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"SQL_OVERWRITE_PARTITION", "SQL_SECOND_BRANCH_OVERWRITE", "SAVE_OVERWRITE"})
-  void writesTheExpectedRowsOrIsRefusedWithoutTheExtension(Syntax syntax) {
-    spark = createSessionWithoutExtension();
-    SparkSession.setActiveSession(spark);
-    checkWrites(listWrites(syntax), /* hasExtension= */ false);
+    checkWrites(listWrites(syntax));
   }
 
   private List<Write> listWrites(Syntax syntax) {
@@ -112,7 +103,7 @@ class WriteCombinationsTest extends SparkFixture {
     };
   }
 
-  private void checkWrites(List<Write> writes, boolean hasExtension) {
+  private void checkWrites(List<Write> writes) {
     runSql(
         "SET spark.sql.adaptive.enabled=false",
         "SET spark.sql.shuffle.partitions=1",
@@ -127,10 +118,7 @@ class WriteCombinationsTest extends SparkFixture {
       Throwable failure = catchThrowable(() -> runWrite(write, previousVersion));
       long version = table.getSnapshot().getVersion();
       if (failure != null) {
-        boolean allowsRefusal =
-            getExpectedOutcome(write) == Outcome.REFUSED
-                || (!hasExtension && mayLoseOptions(write));
-        if (!allowsRefusal
+        if (getExpectedOutcome(write) != Outcome.REFUSED
             || !(failure instanceof IllegalArgumentException)
             || version != previousVersion) {
           mismatches.add(write + " failed with " + failure);
@@ -147,14 +135,6 @@ class WriteCombinationsTest extends SparkFixture {
       }
     }
     assertThat(mismatches).isEmpty();
-  }
-
-  private static boolean mayLoseOptions(Write write) {
-    return write.option != WriteOption.NONE
-        && write.syntax != Syntax.SAVE_OVERWRITE
-        && (write.readsTarget
-            || write.target.equals("v")
-            || write.syntax == Syntax.SQL_SECOND_BRANCH_OVERWRITE);
   }
 
   private static String readIds(Table table) {

@@ -10,7 +10,6 @@ import java.util.List;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
-import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.functions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -198,11 +197,8 @@ class WriteOptionsTest extends SparkFixture {
     assertThat(queryRows("SELECT * FROM t WHERE ratio > 0")).containsExactly("9,a,0.5");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void refusesOverwriteSchemaIfTheWriteCannotChangeTheColumns(boolean hasExtension) {
-    spark = hasExtension ? spark : createSessionWithoutExtension();
-    SparkSession.setActiveSession(spark);
+  @Test
+  void refusesOverwriteSchemaIfTheWriteCannotChangeTheColumns() {
     String query = "SELECT 2.7D AS id, 'a' AS p";
     for (Runnable write :
         List.<Runnable>of(

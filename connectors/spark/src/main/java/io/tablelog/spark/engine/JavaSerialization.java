@@ -5,7 +5,7 @@ import org.apache.spark.util.Utils;
 
 /**
  * Serializes the planner's objects. Spark's own serializer may be Kryo, which ignores their custom
- * forms, and after ADD JAR it cannot load the classes of a task's result.
+ * forms.
  */
 final class JavaSerialization {
   private JavaSerialization() {}

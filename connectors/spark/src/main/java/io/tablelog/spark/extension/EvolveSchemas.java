@@ -39,7 +39,7 @@ import scala.collection.immutable.Seq;
  * alters the table even if the statement fails, and tries to narrow a BIGINT column for an INT
  * source.
  */
-final class EvolveSchemas extends Rule<LogicalPlan> implements SchemaEvolution.AnalyzerRule {
+final class EvolveSchemas extends Rule<LogicalPlan> {
   /** Marks a MERGE whose schema evolution this rule has applied. */
   static final TreeNodeTag<Boolean> EVOLVED = new TreeNodeTag<>("tablelog.evolved");
 

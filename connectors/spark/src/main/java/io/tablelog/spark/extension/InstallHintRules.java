@@ -1,11 +1,9 @@
 package io.tablelog.spark.extension;
 
 import io.tablelog.spark.convert.Seqs;
-import io.tablelog.spark.write.SchemaEvolution;
-import java.lang.reflect.Field;
-import java.util.Arrays;
-import java.util.Objects;
+import io.tablelog.spark.session.ConnectorRules;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.analysis.Analyzer;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
@@ -18,7 +16,7 @@ import org.apache.spark.sql.catalyst.rules.Rule;
  * <p>They apply from the next analysis on. So this rule covers DataFrames, which are analyzed
  * before they are written, and {@link HintRuleParser} covers SQL.
  */
-final class InstallHintRules extends Rule<LogicalPlan> {
+final class InstallHintRules extends Rule<LogicalPlan> implements ConnectorRules.Marker {
   private final SparkSession session;
 
   InstallHintRules(SparkSession session) {
@@ -39,32 +37,20 @@ final class InstallHintRules extends Rule<LogicalPlan> {
   }
 
   private static boolean hasRules(Analyzer analyzer) {
-    return analyzer.hintResolutionRules().exists(SchemaEvolution.AnalyzerRule.class::isInstance);
+    return analyzer.hintResolutionRules().exists(EvolveSchemas.class::isInstance);
   }
 
   private static synchronized void appendRules(Analyzer analyzer) {
-    if (!hasRules(analyzer)) {
-      setRules(
-          analyzer,
-          "hintResolutionRules",
-          Stream.concat(
-              Seqs.stream(analyzer.hintResolutionRules()),
-              SessionRules.createHintRules().stream()));
+    if (hasRules(analyzer)) {
+      return;
     }
-  }
-
-  static void setRules(Analyzer analyzer, String fieldName, Stream<Rule<LogicalPlan>> rules) {
-    Field field =
-        Stream.<Class<?>>iterate(analyzer.getClass(), Objects::nonNull, Class::getSuperclass)
-            .flatMap(type -> Arrays.stream(type.getDeclaredFields()))
-            .filter(candidate -> candidate.getName().equals(fieldName))
-            .findFirst()
-            .orElseThrow();
-    field.setAccessible(true);
+    var rules =
+        Stream.concat(
+            Seqs.stream(analyzer.hintResolutionRules()), SessionRules.createHintRules().stream());
     try {
-      field.set(analyzer, Seqs.collect(rules));
+      FieldUtils.writeField(analyzer, "hintResolutionRules", Seqs.collect(rules), true);
     } catch (IllegalAccessException e) {
-      throw new IllegalStateException("Cannot add the connector's rules to " + field, e);
+      throw new IllegalStateException("Cannot add the connector's hint rules to the analyzer", e);
     }
   }
 }

@@ -3,6 +3,7 @@ package io.tablelog.spark.extension;
 import com.google.common.collect.Sets;
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.StreamingQueries;
+import io.tablelog.spark.statement.Commands;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.Set;
@@ -20,11 +21,15 @@ import scala.PartialFunction;
 /**
  * Makes all references to a nondeterministic CTE in the source of a MERGE return the same rows, as
  * they do in a query. In a command, Spark has replaced each reference with one instance of the
- * CTE's plan.
+ * CTE's plan. A subquery of a condition or an assignment runs on its own and cannot share rows, so
+ * it may hold only a CTE's single reference.
  */
 final class RestoreSourceCtes extends Rule<LogicalPlan> {
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
+    if (Commands.isRowChange(plan)) {
+      checkSubqueries(plan);
+    }
     if (!(plan instanceof MergeIntoTable merge) || merge.sourceTable().resolved()) {
       return plan;
     }
@@ -49,6 +54,19 @@ final class RestoreSourceCtes extends Rule<LogicalPlan> {
     return source.resolved()
         ? merge.withNewChildren(Seqs.collect(Stream.of(merge.targetTable(), source)))
         : plan;
+  }
+
+  private static void checkSubqueries(LogicalPlan command) {
+    Set<LogicalPlan> repeated = findRepeatedAliases(command);
+    Seqs.stream(command.subqueries())
+        .flatMap(StreamingQueries::listStatementNodes)
+        .filter(node -> !node.analyzed() && repeated.remove(node) && isNondeterministic(node))
+        .findFirst()
+        .filter(cte -> Relations.resolveTablelogRelation(command.children().head()).isPresent())
+        .ifPresent(
+            cte -> {
+              throw Commands.createRepeatedCteError();
+            });
   }
 
   private static Set<LogicalPlan> findRepeatedAliases(LogicalPlan source) {

@@ -8,8 +8,7 @@ import scala.runtime.BoxedUnit;
 
 /**
  * The entry point that Spark finds through {@link java.util.ServiceLoader}, if the jar is present
- * when the session is built. After ADD JAR only the catalog loads, so without these rules every
- * statement must still give the right result or fail.
+ * when the session is built. After ADD JAR only the catalog loads, and it is read-only.
  */
 public final class TablelogExtensions extends AbstractFunction1<SparkSessionExtensions, BoxedUnit>
     implements SparkSessionExtensionsProvider {

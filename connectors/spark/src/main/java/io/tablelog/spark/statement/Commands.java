@@ -60,8 +60,22 @@ public final class Commands {
   public static Optional<LogicalPlan> findCommand(LogicalPlan statement) {
     // The analyzer inlines a command's WITH clause itself, unless it is recursive.
     return statement instanceof WithCTE with
-        ? findTarget(with.plan()).map(target -> new InlineCTE(true, false).apply(statement))
+        ? findTarget(with.plan()).map(target -> inlineCtes(with))
         : findTarget(statement).map(target -> statement);
+  }
+
+  private static LogicalPlan inlineCtes(WithCTE statement) {
+    // Unless it is forced to, Spark does not inline a nondeterministic CTE with several references.
+    if (new InlineCTE(false, false).apply(statement) instanceof WithCTE remaining
+        && !remaining.cteDefs().forall(LogicalPlan::deterministic)) {
+      throw createRepeatedCteError();
+    }
+    return new InlineCTE(true, false).apply(statement);
+  }
+
+  public static IllegalArgumentException createRepeatedCteError() {
+    return new IllegalArgumentException(
+        "This statement would evaluate a nondeterministic CTE once for each reference; define and use the CTE only in the source of a MERGE, or store its rows in a table first");
   }
 
   /**

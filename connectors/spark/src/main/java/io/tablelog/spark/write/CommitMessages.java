@@ -22,7 +22,7 @@ import org.apache.spark.util.Utils;
 
 /**
  * Sends a task's files to the driver in Spark's own classes. The driver deserializes task results
- * without the session's class loader, which alone has the connector after ADD JAR.
+ * without the session's class loader, which may be the only one that has the connector.
  */
 final class CommitMessages {
   private static final String PROCESS_ID = UUID.randomUUID().toString();

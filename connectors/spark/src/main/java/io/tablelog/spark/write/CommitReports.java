@@ -18,7 +18,6 @@ public final class CommitReports {
 
   /** Stores {@code committed} in the active session's settings, and logs it. */
   public static void reportCommit(String tableName, Committed committed) {
-    // After ADD JAR, Spark's own refresh follows a write, instead of that of CachedTables.
     DriverResources.getCurrent().expireHeads(tableName);
     storeCommit(committed);
     if (committed.duplicate()) {

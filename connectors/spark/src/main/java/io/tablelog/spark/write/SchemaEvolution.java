@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.connector.catalog.TableChange;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
@@ -19,18 +18,7 @@ import org.apache.spark.sql.types.StructType;
 
 /** Finds the changes that let a table store all columns of a write. */
 public final class SchemaEvolution {
-  /** Marks the rule that applies the changes. */
-  public interface AnalyzerRule {}
-
   private SchemaEvolution() {}
-
-  public static boolean hasAnalyzerRule() {
-    return SparkSession.active()
-        .sessionState()
-        .analyzer()
-        .hintResolutionRules()
-        .exists(AnalyzerRule.class::isInstance);
-  }
 
   /** Returns additions and widenings. Other differences are left to the casts of the write. */
   public static TableChange[] findChanges(Schema schema, StructType input) {

@@ -1,6 +1,5 @@
 package io.tablelog.spark.write;
 
-import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.TableVersion;
 import org.apache.spark.sql.connector.expressions.filter.Predicate;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
@@ -43,14 +42,6 @@ public final class TablelogWriteBuilder implements SupportsOverwriteV2, Supports
 
   @Override
   public Write build() {
-    if (!SchemaEvolution.hasAnalyzerRule()) {
-      DriverResources.getCurrent()
-          .findExecution()
-          .ifPresent(
-              execution ->
-                  WriteStatements.checkAgainstSqlText(
-                      execution.analyzed(), info.options().asCaseSensitiveMap()));
-    }
     return new TablelogWrite(target, info, overwrites);
   }
 }
