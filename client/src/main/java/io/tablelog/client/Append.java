@@ -2,6 +2,7 @@ package io.tablelog.client;
 
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
 import java.util.Collection;
@@ -78,6 +79,26 @@ public final class Append implements TableWrite {
   @Override
   public void close() {
     var unused = commit.close();
+  }
+
+  /** An append reads nothing, so its read version only bounds the versions of its predecessors. */
+  CompletableFuture<Committed> commitGroup(List<GroupedBatch> members) {
+    return Futures.recoverFailure(
+        commit.sendGroup(
+            members,
+            batch ->
+                commit.sendRequest(
+                    batch,
+                    () -> CommitRequest.newBuilder().setReadVersion(session.getHighestVersion()),
+                    this::createCheck)),
+        CommitConflictException.class,
+        conflict -> {
+          if (!conflict.hasUnreadPredecessor()) {
+            throw conflict;
+          }
+          session.recordVersion(conflict.getConflictingVersion());
+          return commitGroup(members);
+        });
   }
 
   private DefinitionCheck createCheck() {

@@ -71,6 +71,7 @@ public final class AsyncTransaction {
   private long restoredVersion;
   private boolean dependsOnFileLayout;
   private @Nullable AlterTable alteration;
+  private @Nullable PreviousBatch predecessor;
   private DefinitionCheck alteredFieldsCheck = DefinitionCheck.NONE;
 
   /** Schema changes that the read version's definition already reflects. */
@@ -316,7 +317,8 @@ public final class AsyncTransaction {
               if (failure != null
                   && Futures.unwrapFailure(failure) instanceof CommitConflictException conflict) {
                 hold.recordRefusal(conflict.getHold());
-              } else {
+              } else if (failure == null
+                  || !(Futures.unwrapFailure(failure) instanceof GroupRefusedException)) {
                 hold.recordRelease();
               }
             });
@@ -324,6 +326,28 @@ public final class AsyncTransaction {
 
   public CompletableFuture<Committed> commitWithoutBatchId() {
     return commitBatch(commit.generateBatchId());
+  }
+
+  /**
+   * Commits the transaction as the effect of all {@code members}, which get its version. Internal
+   * to Tablelog's modules. After a {@link GroupRefusedException}, the transaction can be modified
+   * and committed with other members. After an unknown outcome, only the same members can be sent.
+   * A predecessor that committed after the read version is a {@link CommitConflictException}.
+   */
+  public CompletableFuture<Committed> commitGroup(List<GroupedBatch> members) {
+    return commit.sendGroup(members, this::commitBatch);
+  }
+
+  /**
+   * Makes {@link #commitBatch} fail with a {@link PredecessorException} unless its batch directly
+   * follows {@code predecessor}, and conflict if that committed after the read version. Internal to
+   * Tablelog's modules.
+   */
+  public void setPredecessor(PreviousBatch predecessor) {
+    synchronized (commit) {
+      commit.checkModifiable();
+      this.predecessor = predecessor;
+    }
   }
 
   /** Releases the lease. The future never fails. */
@@ -476,6 +500,9 @@ public final class AsyncTransaction {
       hold.addHoldRequest(request);
       if (alteration != null) {
         request.setAlteration(alteration);
+      }
+      if (predecessor != null) {
+        request.getRecordBuilder().getEntryBuilder().setPredecessor(predecessor.toProto());
       }
       DataChange.Kind kind =
           restoredVersion != 0

@@ -7,6 +7,7 @@ import io.tablelog.core.batch.SourceIds;
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.log.LogRedaction;
 import io.tablelog.core.message.ChangesRequest;
 import io.tablelog.core.message.ReadRequest;
@@ -18,8 +19,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -70,7 +73,7 @@ final class BatchHistory {
         .thenApply(entry -> Instant.ofEpochMilli(entry.getTimestampMs()));
   }
 
-  private static CompletableFuture<TimestampedEntry> readEntry(
+  static CompletableFuture<TimestampedEntry> readEntry(
       TableService service, String table, long version) {
     return service
         .readChanges(
@@ -179,40 +182,55 @@ final class BatchHistory {
               Entry entry = timestamped.getEntry();
               // The files of a creation follow its create entry.
               long dataVersion = entry.hasCreate() ? version + 1 : version;
-              String original = entry.getOperation();
-              if (!LogRedaction.removeComment(original)
-                  .equals(LogRedaction.removeComment(operation))) {
-                throw new OperationMismatchException(
-                    "Batch %s of writerId=%s was committed as version %s by operation=%s, not operation=%s; nothing was committed. Give each operation its own writer id or batch number"
-                        .formatted(
-                            batch.batchNumber(),
-                            batch.writerId(),
-                            dataVersion,
-                            original,
-                            operation),
-                    dataVersion);
-              }
+              GroupMember original =
+                  listBatches(entry).stream()
+                      .filter(
+                          member ->
+                              member.getBatchNumber() == batch.batchNumber()
+                                  && member.getWriterId().equals(batch.writerId()))
+                      .findFirst()
+                      .orElseThrow();
+              checkOperation(batch, operation, original.getOperation(), dataVersion);
               return isOwnEntry.test(entry)
                   ? completedFuture(new Committed(dataVersion, false))
-                  : describeDuplicate(service, table, batch, dataVersion);
+                  : RestoreHistory.findUndoingRestore(service, table, dataVersion)
+                      .thenApply(restore -> describeDuplicate(table, batch, dataVersion, restore));
             });
   }
 
-  private static CompletableFuture<Committed> describeDuplicate(
-      TableService service, String table, BatchId batch, long version) {
-    return RestoreHistory.findUndoingRestore(service, table, version)
-        .thenApply(
-            restore -> {
-              if (restore.isPresent()) {
-                LOGGER.warn(
-                    "Batch {} of writerId={} is a duplicate, but the restore in version {} of table {} undid it; restore version {}, or, unless it is an import, use a new batch number",
-                    batch.batchNumber(),
-                    batch.writerId(),
-                    restore.getAsLong(),
-                    table,
-                    version);
-              }
-              return new Committed(version, true, restore.isPresent());
-            });
+  /** Returns the entry's own batch in the form of a member, followed by its members. */
+  static List<GroupMember> listBatches(Entry entry) {
+    GroupMember own =
+        GroupMember.newBuilder()
+            .setWriterId(entry.getBatch().getWriterId())
+            .setBatchNumber(entry.getBatch().getBatchNumber())
+            .setSourceId(entry.getSourceId())
+            .setOperation(entry.getOperation())
+            .build();
+    return Stream.concat(Stream.of(own), entry.getMembersList().stream()).toList();
+  }
+
+  static void checkOperation(BatchId batch, String operation, String original, long version) {
+    if (!LogRedaction.removeComment(original).equals(LogRedaction.removeComment(operation))) {
+      throw new OperationMismatchException(
+          "Batch %s of writerId=%s was committed as version %s by operation=%s, not operation=%s; nothing was committed. Give each operation its own writer id or batch number"
+              .formatted(batch.batchNumber(), batch.writerId(), version, original, operation),
+          version);
+    }
+  }
+
+  /** {@code restore} is the version that undid the batch, if any. */
+  static Committed describeDuplicate(
+      String table, BatchId batch, long version, OptionalLong restore) {
+    if (restore.isPresent()) {
+      LOGGER.warn(
+          "Batch {} of writerId={} is a duplicate, but the restore in version {} of table {} undid it; restore version {}, or, unless it is an import, use a new batch number",
+          batch.batchNumber(),
+          batch.writerId(),
+          restore.getAsLong(),
+          table,
+          version);
+    }
+    return new Committed(version, true, restore.isPresent());
   }
 }

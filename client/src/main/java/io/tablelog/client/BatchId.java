@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.schema.Utf8Text;
 import java.io.Serializable;
 
@@ -25,7 +26,7 @@ public record BatchId(String writerId, long batchNumber, String sourceId) implem
   public BatchId {
     checkArgument(!writerId.isEmpty(), "writerId must not be empty");
     checkText("writerId", writerId, MAX_WRITER_ID_LENGTH);
-    checkText("sourceId", sourceId, MAX_SOURCE_ID_LENGTH);
+    checkSourceId(sourceId);
     checkArgument(batchNumber >= 0, "batchNumber=%s must not be negative", batchNumber);
   }
 
@@ -62,6 +63,14 @@ public record BatchId(String writerId, long batchNumber, String sourceId) implem
   static BatchId fromEntry(Entry entry) {
     return new BatchId(
         entry.getBatch().getWriterId(), entry.getBatch().getBatchNumber(), entry.getSourceId());
+  }
+
+  static BatchId fromMember(GroupMember member) {
+    return new BatchId(member.getWriterId(), member.getBatchNumber(), member.getSourceId());
+  }
+
+  static void checkSourceId(String sourceId) {
+    checkText("sourceId", sourceId, MAX_SOURCE_ID_LENGTH);
   }
 
   BatchKey toKey(long incarnation) {

@@ -18,12 +18,14 @@ public final class CommitConflictException extends CommitRefusedException {
   private final long conflictingVersion;
   private final ImmutableList<DataFile> conflictingFiles;
   private final HoldResponse hold;
+  private final boolean hasUnreadPredecessor;
 
   CommitConflictException(Refusal refusal) {
     super(refusal.getMessage());
     this.conflictingVersion = refusal.getVersion();
     this.conflictingFiles = ImmutableList.copyOf(FileList.fromBytes(refusal.getFiles()));
     this.hold = refusal.getHold();
+    this.hasUnreadPredecessor = refusal.getReason() == Refusal.Reason.PREDECESSOR_UNREAD;
   }
 
   /** Creates the exception of a job that gives up after a conflict. */
@@ -33,6 +35,7 @@ public final class CommitConflictException extends CommitRefusedException {
     this.conflictingVersion = conflictingVersion;
     this.conflictingFiles = ImmutableList.copyOf(conflictingFiles);
     this.hold = HoldResponse.getDefaultInstance();
+    this.hasUnreadPredecessor = false;
   }
 
   /** Returns the version that caused the conflict, or 0 if only the files are known. */
@@ -43,6 +46,10 @@ public final class CommitConflictException extends CommitRefusedException {
   /** Returns some of the files that caused the conflict. Each names its partition. */
   public List<DataFile> getConflictingFiles() {
     return conflictingFiles;
+  }
+
+  boolean hasUnreadPredecessor() {
+    return hasUnreadPredecessor;
   }
 
   HoldResponse getHold() {

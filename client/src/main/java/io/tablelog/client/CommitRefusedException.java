@@ -5,7 +5,9 @@ public abstract sealed class CommitRefusedException extends TablelogException
     permits BatchReusedException,
         CommitConflictException,
         FilesAlreadyAddedException,
+        GroupRefusedException,
         LeaseClosedException,
+        PredecessorException,
         TableDroppedException,
         TableExistsException,
         VersionExpiredException {

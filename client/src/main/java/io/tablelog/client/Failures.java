@@ -5,6 +5,7 @@ import io.tablelog.core.message.Refusal;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.storage.StorageException;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -67,7 +68,7 @@ final class Failures {
         : createUnknownOutcome(translated);
   }
 
-  private static RuntimeException createUnknownOutcome(RuntimeException translated) {
+  static RuntimeException createUnknownOutcome(RuntimeException translated) {
     return translated instanceof CommitOutcomeUnknownException
         ? translated
         : new CommitOutcomeUnknownException(
@@ -89,13 +90,21 @@ final class Failures {
   static CommitRefusedException translateRefusal(Refusal refusal) {
     String message = refusal.getMessage();
     return switch (refusal.getReason()) {
-      case CONFLICT, DEFINITION_CHANGED, FILE_NOT_LIVE, SUPERSEDED, UNRECOGNIZED ->
+      case CONFLICT,
+          DEFINITION_CHANGED,
+          FILE_NOT_LIVE,
+          SUPERSEDED,
+          PREDECESSOR_UNREAD,
+          UNRECOGNIZED ->
           new CommitConflictException(refusal);
       case LEASE_CLOSED -> new LeaseClosedException(message);
       case SOURCE_MISMATCH -> new SourceIdMismatchException(message, refusal.getVersion());
       case TABLE_DROPPED -> new TableDroppedException(message);
       case TABLE_EXISTS -> new TableExistsException(message);
       case ALREADY_ADDED -> new FilesAlreadyAddedException(message);
+      case MEMBERS_REFUSED -> new GroupRefusedException(refusal, Map.of(), Map.of());
+      case PREDECESSOR_MISMATCH -> new PredecessorException(message, /* isMissing= */ false);
+      case PREDECESSOR_MISSING -> new PredecessorException(message, /* isMissing= */ true);
       case VERSION_EXPIRED -> new VersionExpiredException(message);
     };
   }

@@ -49,12 +49,13 @@ final class FallbackService implements TableService {
                 "No server is reachable, and none has confirmed this client's rights on table "
                     + request.getTable());
           }
-          known.checkRight(request.getTable(), request.getRequiredRight());
+          TableRequest<R> authorized = request.editCommit(known::authorizeRequest);
+          known.checkRight(request.getTable(), authorized.getRequiredRight());
           // This process may lack a storage permission that the servers have, and then waits for
           // them.
           return Futures.recoverFailure(
               engines
-                  .sendRequest(request.editCommit(known::authorizeRequest), context)
+                  .sendRequest(authorized, context)
                   .thenApply(response -> addRights(response, known)),
               ServiceException.class,
               failure ->

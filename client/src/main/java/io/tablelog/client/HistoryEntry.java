@@ -5,6 +5,7 @@ import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.message.TimestampedEntry;
 import io.tablelog.core.schema.TableDefinition;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -16,6 +17,8 @@ import java.util.Optional;
  * @param operation the writer's label, such as "append" or "merge"
  * @param principal the caller that a server authenticated, or empty
  * @param definition the new definition, for {@link Kind#CREATE} and {@link Kind#ALTER}
+ * @param members the batches that were committed together in this version, in the order of their
+ *     application; empty unless the commit is such a group
  */
 public record HistoryEntry(
     long version,
@@ -27,7 +30,11 @@ public record HistoryEntry(
     String principal,
     FileTotals added,
     FileTotals removed,
-    Optional<TableDefinition> definition) {
+    Optional<TableDefinition> definition,
+    List<Member> members) {
+  /** One batch of a group. The commit's own principal has vouched for {@code principal}. */
+  public record Member(BatchId batch, String operation, String principal) {}
+
   /** What a commit does to the table. */
   public enum Kind {
     CREATE,
@@ -57,7 +64,13 @@ public record HistoryEntry(
         entry.getPrincipal(),
         FileTotals.of(entry.getData().getAdded()),
         FileTotals.of(entry.getData().getRemoved()),
-        definition.map(TableDefinition::fromProto));
+        definition.map(TableDefinition::fromProto),
+        entry.getMembersList().stream()
+            .map(
+                member ->
+                    new Member(
+                        BatchId.fromMember(member), member.getOperation(), member.getPrincipal()))
+            .toList());
   }
 
   private static Kind getKind(Entry entry) {

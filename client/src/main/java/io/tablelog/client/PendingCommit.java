@@ -1,8 +1,10 @@
 package io.tablelog.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
@@ -61,6 +63,10 @@ final class PendingCommit {
   private String operation;
   private @Nullable DefinitionCheck definitionCheck;
   private @Nullable CompletableFuture<Void> release;
+  private @Nullable Group group;
+
+  /** The members of the entry that has {@code batch}. */
+  private record Group(BatchId batch, List<GroupedBatch> members) {}
 
   /** Set while a request may land. Until it is refused, only that request may be sent. */
   private @Nullable SentRequest sent;
@@ -305,6 +311,36 @@ final class PendingCommit {
         });
   }
 
+  /** Calls {@code commitBatch} with the batch id under which the request has {@code members}. */
+  CompletableFuture<Committed> sendGroup(
+      List<GroupedBatch> members, Function<BatchId, CompletableFuture<Committed>> commitBatch) {
+    List<GroupedBatch> copy = List.copyOf(members);
+    return MemberOutcomes.resolveOutcomes(
+        Futures.callOperation(() -> commitBatch.apply(assignGroupBatch(copy))), session, copy);
+  }
+
+  /** A copy of a rejected request may still land, and must not pass for a later request. */
+  private synchronized BatchId assignGroupBatch(List<GroupedBatch> members) {
+    if (sent != null && group != null && group.members().equals(members)) {
+      return group.batch();
+    }
+    checkModifiable();
+    long byteCount = members.stream().mapToLong(GroupedBatch::getByteCount).sum();
+    checkArgument(
+        !members.isEmpty() && byteCount <= GroupedBatch.MAX_GROUP_BYTE_COUNT,
+        "The group has %s members of %s bytes, but needs at least one, and at most %s bytes",
+        members.size(),
+        byteCount,
+        GroupedBatch.MAX_GROUP_BYTE_COUNT);
+    group =
+        new Group(
+            BatchId.generateBatchId(
+                "group-" + upload.leaseId(),
+                (group == null ? upload : lease.allocateUpload()).number()),
+            members);
+    return group.batch();
+  }
+
   /** Renews the lease, and yields false if the log has closed it. */
   CompletableFuture<Boolean> isLeaseOpen() {
     return Futures.recoverFailure(
@@ -336,6 +372,14 @@ final class PendingCommit {
     }
     checkModifiable();
     CommitRequest.Builder request = template.get();
+    if (group != null) {
+      checkState(
+          group.batch().equals(batch), "The commit is a group, so it cannot be sent as %s", batch);
+      request
+          .getRecordBuilder()
+          .getEntryBuilder()
+          .addAllMembers(Lists.transform(group.members(), GroupedBatch::toProto));
+    }
     String label = operation;
     List<String> unknownPaths =
         foreignAdditions.stream()

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.client.Append;
+import io.tablelog.client.BatchGroups;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.CatalogBuilder;
 import io.tablelog.client.DurableLease;
+import io.tablelog.client.GroupRefusedException;
+import io.tablelog.client.GroupedBatch;
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.LeaseInfo;
 import io.tablelog.client.PermissionDeniedException;
@@ -119,6 +123,27 @@ class SecurityTest extends ServerFixture {
     assertThatThrownBy(() -> other.renewLease(leaseId))
         .isInstanceOf(PermissionDeniedException.class);
     openAs("new").loadTable("durable").renewLease(leaseId);
+  }
+
+  @Test
+  void letsOnlyAnAdministratorCommitAGroupForOtherPrincipals() {
+    Table stream = openAs("stream").loadTable(TABLE);
+    long leaseId = stream.openLease(Duration.ofHours(1)).getId();
+    GroupedBatch member =
+        GroupedBatch.of(BatchId.of("a", 0), "upsert").withLease(leaseId, List.of(1L));
+
+    assertThatThrownBy(() -> commitGroupAs("other", member.withPrincipal("stream", false)))
+        .hasCauseInstanceOf(PermissionDeniedException.class);
+    assertThatThrownBy(() -> commitGroupAs("other", member.withPrincipal("other", true)))
+        .hasCauseInstanceOf(PermissionDeniedException.class);
+    assertMemberIsDenied(() -> commitGroupAs("other", member));
+    assertMemberIsDenied(() -> commitGroupAs("admin", member.withPrincipal("other", false)));
+    commitGroupAs("admin", member.withPrincipal("stream", false));
+    commitGroupAs("other", GroupedBatch.of(BatchId.of("b", 0), "upsert"));
+
+    assertThat(stream.readHistory(1, 3))
+        .extracting(entry -> entry.principal() + " for " + entry.members().get(0).principal())
+        .containsExactly("admin for stream", "other for other");
   }
 
   @Test
@@ -498,6 +523,22 @@ class SecurityTest extends ServerFixture {
         .loadTable(TABLE)
         .getSnapshot()
         .getVersion();
+  }
+
+  private void commitGroupAs(String principal, GroupedBatch member) {
+    try (Append append = openAs(principal).loadTable(TABLE).beginAppend()) {
+      BatchGroups.commitAppend(append, List.of(member)).join();
+    }
+  }
+
+  private static void assertMemberIsDenied(ThrowingCallable commit) {
+    assertThatThrownBy(commit)
+        .cause()
+        .isInstanceOfSatisfying(
+            GroupRefusedException.class,
+            refused ->
+                assertThat(refused.getFailures().get(0))
+                    .isInstanceOf(PermissionDeniedException.class));
   }
 
   @CanIgnoreReturnValue

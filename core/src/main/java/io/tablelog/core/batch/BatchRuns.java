@@ -86,14 +86,19 @@ public final class BatchRuns {
         .thenApply(
             rows -> {
               BatchRecord record = null;
-              long maximumBatchNumber = -1;
+              BatchRow highest = null;
               for (BatchRow row : rows) {
                 if (row.hasSameWriter(target)) {
-                  maximumBatchNumber = Math.max(maximumBatchNumber, row.batchNumber());
+                  highest = highest == null || row.compareKey(highest) > 0 ? row : highest;
                   record = row.batchNumber() == key.getBatchNumber() ? row.toRecord(key) : record;
                 }
               }
-              return new BatchLookup(record, maximumBatchNumber);
+              return new BatchLookup(
+                  record,
+                  highest == null
+                      ? null
+                      : highest.toRecord(
+                          key.toBuilder().setBatchNumber(highest.batchNumber()).build()));
             });
   }
 

@@ -13,8 +13,8 @@ import io.tablelog.core.part.PartCache;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.state.Checkpoint;
+import io.tablelog.core.state.EntryBatches;
 import io.tablelog.core.state.TableState;
-import io.tablelog.core.state.TableVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -65,8 +65,7 @@ final class SpillingReplay {
             file -> {
               file.getEntries()
                   .forEach(
-                      entry ->
-                          records.add(TableVersion.createBatchRecord(entry, state.getHeader())));
+                      entry -> records.addAll(EntryBatches.listRecords(entry, state.getHeader())));
               boolean isFull = (long) BYTES_PER_RECORD * records.size() >= maxTailByteCount;
               return isFull || file.getSequence() == state.getSequence()
                   ? spillBatches(records)

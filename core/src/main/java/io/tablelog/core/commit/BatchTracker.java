@@ -1,5 +1,7 @@
 package io.tablelog.core.commit;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.tablelog.core.batch.BatchLookup;
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
@@ -32,13 +34,36 @@ final class BatchTracker {
    */
   record Status(boolean needsLookup, @Nullable BatchRecord original) {}
 
-  private record Writer(long incarnation, String id) {}
+  /** A BatchKey's first {@code hashCode} would slow a new process, by building descriptors. */
+  record BatchName(long incarnation, String writerId, long batchNumber) {
+    BatchName(BatchKey key) {
+      this(key.getIncarnation(), key.getWriterId(), key.getBatchNumber());
+    }
+  }
+
+  record Writer(long incarnation, String id) {
+    Writer(BatchKey key) {
+      this(key.getIncarnation(), key.getWriterId());
+    }
+  }
 
   private static final class WriterBatches {
     /** By batch number, in the order of their versions. */
     private final Map<Long, BatchRecord> tail = new LinkedHashMap<>(2);
 
     private long storedMaximum = UNKNOWN_MAXIMUM;
+
+    /** Whether {@link #highest} is maintained. Only writers that name predecessors need it. */
+    private boolean tracksHighest;
+
+    private @Nullable BatchRecord highest;
+
+    void addBatch(BatchRecord batch) {
+      tail.put(batch.getKey().getBatchNumber(), batch);
+      if (tracksHighest) {
+        highest = selectHigher(highest, batch);
+      }
+    }
 
     void moveToCheckpoint(long version) {
       for (Iterator<BatchRecord> batches = tail.values().iterator(); batches.hasNext(); ) {
@@ -74,14 +99,14 @@ final class BatchTracker {
     baseSequence = nextBaseSequence;
     if (coveredSequence < state.getSequence()) {
       for (BatchRecord batch : state.tail().listBatchesAfter(coveredSequence)) {
-        getWriter(batch.getKey()).tail.put(batch.getKey().getBatchNumber(), batch);
+        getWriter(batch.getKey()).addBatch(batch);
       }
       coveredSequence = state.getSequence();
     }
   }
 
   /** Returns what memory and {@code lookups} say about {@code keys}. */
-  Status findStatus(List<BatchKey> keys, List<StoredLookup> lookups) {
+  Status findStatus(List<BatchKey> keys, Map<BatchName, StoredLookup> lookups) {
     BatchRecord original = null;
     for (BatchKey key : keys) {
       Status status = findStatus(key, lookups);
@@ -93,25 +118,59 @@ final class BatchTracker {
     return new Status(/* needsLookup= */ false, original);
   }
 
-  private Status findStatus(BatchKey key, List<StoredLookup> lookups) {
-    WriterBatches writer = writers.get(new Writer(key.getIncarnation(), key.getWriterId()));
+  Status findStatus(BatchKey key, Map<BatchName, StoredLookup> lookups) {
+    WriterBatches writer = writers.get(new Writer(key));
     BatchRecord recent = writer == null ? null : writer.tail.get(key.getBatchNumber());
     if (recent != null
         || baseSequence == 0
         || (writer != null && key.getBatchNumber() > writer.storedMaximum)) {
       return new Status(/* needsLookup= */ false, recent);
     }
-    for (StoredLookup lookup : lookups) {
-      if (lookup.key().equals(key) && lookup.sequence() >= baseSequence) {
-        getWriter(key).storedMaximum = lookup.result().maximumBatchNumber();
-        return new Status(/* needsLookup= */ false, lookup.result().record());
-      }
+    BatchLookup stored = findCurrentLookup(key, lookups);
+    if (stored == null) {
+      return new Status(/* needsLookup= */ true, null);
     }
-    return new Status(/* needsLookup= */ true, null);
+    getWriter(key).storedMaximum = stored.getMaximumBatchNumber();
+    return new Status(/* needsLookup= */ false, stored.record());
+  }
+
+  /** Enables {@link #findHighestBatch} for {@code key}, or returns false if that needs a lookup. */
+  boolean tryTrackHighest(BatchKey key, Map<BatchName, StoredLookup> lookups) {
+    WriterBatches writer = getWriter(key);
+    if (writer.tracksHighest) {
+      return true;
+    }
+    BatchLookup stored = findCurrentLookup(key, lookups);
+    if (stored != null || baseSequence == 0) {
+      writer.tracksHighest = true;
+      writer.highest = stored == null ? null : stored.highest();
+      writer.tail.values().forEach(batch -> writer.highest = selectHigher(writer.highest, batch));
+    }
+    return writer.tracksHighest;
+  }
+
+  /** Returns the highest batch of the writer of {@code key}, or null if it has none. */
+  @Nullable BatchRecord findHighestBatch(BatchKey key) {
+    WriterBatches writer = getWriter(key);
+    checkState(writer.tracksHighest, "writerId=%s has not been looked up", key.getWriterId());
+    return writer.highest;
+  }
+
+  static @Nullable BatchRecord selectHigher(
+      @Nullable BatchRecord left, @Nullable BatchRecord right) {
+    return left == null
+            || (right != null && right.getKey().getBatchNumber() > left.getKey().getBatchNumber())
+        ? right
+        : left;
+  }
+
+  private @Nullable BatchLookup findCurrentLookup(
+      BatchKey key, Map<BatchName, StoredLookup> lookups) {
+    StoredLookup lookup = lookups.get(new BatchName(key));
+    return lookup != null && lookup.sequence() >= baseSequence ? lookup.result() : null;
   }
 
   private WriterBatches getWriter(BatchKey key) {
-    return writers.computeIfAbsent(
-        new Writer(key.getIncarnation(), key.getWriterId()), unused -> new WriterBatches());
+    return writers.computeIfAbsent(new Writer(key), unused -> new WriterBatches());
   }
 }

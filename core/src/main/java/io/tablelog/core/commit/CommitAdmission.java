@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import io.tablelog.core.commit.BatchTracker.BatchName;
 import io.tablelog.core.commit.BatchTracker.StoredLookup;
 import io.tablelog.core.commit.Decision.Answer;
 import io.tablelog.core.commit.Decision.Postponed;
@@ -22,7 +23,10 @@ import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.LogPosition;
 import io.tablelog.core.state.TableState;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -162,16 +166,21 @@ final class CommitAdmission {
           Decision.answerRepeatedBatch(pending.request.getRecord().getEntry(), original),
           state);
     } else if (!tryRedirectCommit(pending, state)) {
-      prepareOrEnqueue(pending, status.needsLookup(), historyChecked);
+      List<BatchKey> unknownKeys =
+          new ArrayList<>(pending.listUnknownGroupKeys(batches, state.getHeader()));
+      if (status.needsLookup()) {
+        unknownKeys.addAll(pending.listBatchKeys(state.getHeader()));
+      }
+      prepareOrEnqueue(pending, unknownKeys, historyChecked);
     }
   }
 
   private void prepareOrEnqueue(
-      PendingCommit pending, boolean needsLookup, boolean historyChecked) {
+      PendingCommit pending, List<BatchKey> unknownKeys, boolean historyChecked) {
     LoadedCommit loaded = pending.loaded;
     boolean hasRefusal = pending.historyCheck != null && pending.historyCheck.refusal() != null;
-    if (needsLookup) {
-      prepareCommit(pending, () -> lookUpBatch(pending), historyChecked);
+    if (!unknownKeys.isEmpty()) {
+      prepareCommit(pending, () -> lookUpBatches(pending, unknownKeys), historyChecked);
     } else if (loaded == null) {
       prepareCommit(pending, () -> loadFiles(pending), false);
     } else if (HistoryChecker.isNeeded(loaded) && !historyChecked && !hasRefusal) {
@@ -254,14 +263,17 @@ final class CommitAdmission {
     return history.loadCommit(pending.request).thenAccept(loaded -> pending.loaded = loaded);
   }
 
-  private CompletableFuture<Void> lookUpBatch(PendingCommit pending) {
-    return follower.runWithRecovery(
-        state ->
-            Futures.collectResults(
-                    pending.listBatchKeys(state.getHeader()).stream()
-                        .map(key -> lookUpKey(state, key))
-                        .toList())
-                .thenAccept(lookups -> pending.batchLookups = lookups));
+  private CompletableFuture<Void> lookUpBatches(PendingCommit pending, List<BatchKey> keys) {
+    return follower
+        .runWithRecovery(
+            state ->
+                Futures.collectResults(keys.stream().map(key -> lookUpKey(state, key)).toList()))
+        .thenAccept(
+            lookups -> {
+              Map<BatchName, StoredLookup> merged = new HashMap<>(pending.batchLookups);
+              lookups.forEach(lookup -> merged.put(new BatchName(lookup.key()), lookup));
+              pending.batchLookups = merged;
+            });
   }
 
   private static CompletableFuture<StoredLookup> lookUpKey(TableState state, BatchKey key) {

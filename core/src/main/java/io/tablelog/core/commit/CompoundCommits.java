@@ -129,6 +129,7 @@ public final class CompoundCommits {
   private static Entry.Builder deriveEntry(Entry data, long incarnation) {
     return data.toBuilder()
         .clearSourceId()
+        .clearMembers()
         .setBatch(
             BatchKey.newBuilder()
                 .setIncarnation(incarnation)

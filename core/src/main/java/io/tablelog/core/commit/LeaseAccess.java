@@ -1,6 +1,7 @@
 package io.tablelog.core.commit;
 
 import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.LogRecord;
@@ -26,13 +27,26 @@ final class LeaseAccess {
     if (!request.hasLeaseRestriction()) {
       return;
     }
+    LeaseRestriction restriction = request.getLeaseRestriction();
     DataChange change = record.getEntry().getData();
-    checkLease(request, record.getRenewLease().getLeaseId(), state);
-    checkLease(request, record.getCloseLease().getLeaseId(), state);
-    checkLease(request, change.getTransactionLeaseId(), state);
-    change.getUploadsList().forEach(upload -> checkLease(request, upload.getLeaseId(), state));
+    checkLease(restriction, record.getRenewLease().getLeaseId(), state);
+    checkLease(restriction, record.getCloseLease().getLeaseId(), state);
+    checkLease(restriction, change.getTransactionLeaseId(), state);
+    change.getUploadsList().forEach(upload -> checkLease(restriction, upload.getLeaseId(), state));
     checkClosure(request, record.getCloseLease().getLeaseId(), state);
     checkClosure(request, change.getTransactionLeaseId(), state);
+  }
+
+  /** Like {@link #checkAccess}, for the lease of {@code member} and its own principal. */
+  static void checkMember(CommitRequest request, GroupMember member, StateTransition state) {
+    if (request.hasMemberTokens() && !member.getMayUseAnyLease()) {
+      LeaseRestriction restriction =
+          LeaseRestriction.newBuilder()
+              .setPrincipal(member.getPrincipal())
+              .setTokens(request.getMemberTokens())
+              .build();
+      checkLease(restriction, member.getLeaseId(), state);
+    }
   }
 
   /** Closing a lease makes garbage of its files, so the caller must be known to be its holder. */
@@ -46,9 +60,10 @@ final class LeaseAccess {
     }
   }
 
-  private static void checkLease(CommitRequest request, long leaseId, StateTransition state) {
+  private static void checkLease(
+      LeaseRestriction restriction, long leaseId, StateTransition state) {
     Lease lease = state.findLease(leaseId);
-    if (lease != null && !isAccessible(lease, request.getLeaseRestriction())) {
+    if (lease != null && !isAccessible(lease, restriction)) {
       throw new ServiceException(
           ServiceException.Code.PERMISSION_DENIED,
           "leaseId=%d belongs to \"%s\"; using another principal's lease needs the admin right"

@@ -9,6 +9,7 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.FileSet;
+import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.index.FileSets;
 import io.tablelog.core.index.LoadedSet;
@@ -107,6 +108,11 @@ record LoadedCommit(
     ChangedFiles files = lists.getFiles();
     Additions additions = lists.additions();
     LogRecord.Builder record = request.getRecord().toBuilder();
+    // These are conditions of the request, like its read predicates.
+    for (GroupMember.Builder member :
+        record.getEntryBuilder().clearPredecessor().getMembersBuilderList()) {
+      member.clearPredecessor().clearMayUseAnyLease();
+    }
     DataChange change =
         record
             .getEntryBuilder()

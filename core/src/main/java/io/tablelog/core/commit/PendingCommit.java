@@ -1,6 +1,8 @@
 package io.tablelog.core.commit;
 
 import io.tablelog.core.format.BatchKey;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.format.InboxReceipt;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.log.LogReader;
@@ -9,7 +11,10 @@ import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.InboxRequest;
 import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.state.BatchScopes;
+import io.tablelog.core.state.EntryBatches;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +35,7 @@ final class PendingCommit {
   final CompletableFuture<CommitResponse> response = new CompletableFuture<>();
 
   @Nullable LoadedCommit loaded;
-  List<BatchTracker.StoredLookup> batchLookups = List.of();
+  Map<BatchTracker.BatchName, BatchTracker.StoredLookup> batchLookups = Map.of();
   HistoryChecker.@Nullable Result historyCheck;
 
   /** How many rounds have postponed the request although it had passed a conflict check. */
@@ -124,9 +129,34 @@ final class PendingCommit {
         : Decision.answerReceipt(receipt, hasResumedCopy && request.getRecord().hasEntry());
   }
 
-  /**
-   * Returns the keys that the request would add to the batch map of a table with {@code header}.
-   */
+  /** Returns whether the request needs a {@link GroupCheck}. */
+  boolean hasMembersOrPredecessor() {
+    Entry entry = request.getRecord().getEntry();
+    return entry.getMembersCount() > 0 || entry.hasPredecessor();
+  }
+
+  /** Returns the keys that must be searched in the checkpoint before a {@link GroupCheck}. */
+  List<BatchKey> listUnknownGroupKeys(BatchTracker batches, TableHeader header) {
+    if (!hasMembersOrPredecessor()) {
+      return List.of();
+    }
+    Entry entry = request.getRecord().getEntry();
+    BatchKey entryKey = BatchScopes.resolveKey(entry.getBatch(), header);
+    List<BatchKey> keys = new ArrayList<>();
+    if (entry.hasPredecessor() && !batches.tryTrackHighest(entryKey, batchLookups)) {
+      keys.add(entryKey);
+    }
+    for (GroupMember member : entry.getMembersList()) {
+      BatchKey key = EntryBatches.createKey(entryKey, member);
+      if (batches.findStatus(key, batchLookups).needsLookup()
+          || (member.hasPredecessor() && !batches.tryTrackHighest(key, batchLookups))) {
+        keys.add(key);
+      }
+    }
+    return keys;
+  }
+
+  /** Returns the keys of the request's own batch in a table with {@code header}. */
   List<BatchKey> listBatchKeys(TableHeader header) {
     if (!request.getRecord().hasEntry()) {
       return List.of();

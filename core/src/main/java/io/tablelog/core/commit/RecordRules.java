@@ -263,7 +263,7 @@ final class RecordRules {
         .orElse(null);
   }
 
-  private static @Nullable Refusal checkUpload(Upload upload, StateTransition state) {
+  static @Nullable Refusal checkUpload(Upload upload, StateTransition state) {
     Lease lease = state.findLease(upload.leaseId());
     if (lease == null) {
       return refuseClosedLease(upload.leaseId(), state.getHeader());
@@ -277,7 +277,7 @@ final class RecordRules {
         : null;
   }
 
-  private static @Nullable Refusal checkOpen(long leaseId, StateTransition state) {
+  static @Nullable Refusal checkOpen(long leaseId, StateTransition state) {
     return state.findLease(leaseId) == null ? refuseClosedLease(leaseId, state.getHeader()) : null;
   }
 

@@ -9,10 +9,12 @@ import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.ExportReference;
+import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.format.PartReference;
+import io.tablelog.core.format.Predecessor;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.format.Reservation;
 import io.tablelog.core.format.TableDefinitionProto;
@@ -24,6 +26,7 @@ import io.tablelog.core.service.TableService;
 import io.tablelog.core.state.ExportKeys;
 import io.tablelog.core.state.Exports;
 import java.time.Duration;
+import java.util.List;
 
 /** The checks of a commit request that need neither the table state nor I/O. */
 final class RequestValidator {
@@ -140,13 +143,18 @@ final class RequestValidator {
   }
 
   private static void validateEntry(Entry entry) {
-    requireCondition(!entry.getBatch().getWriterId().isEmpty(), "writerId must not be empty");
-    requireCondition(
-        entry.getBatch().getBatchNumber() >= 0,
-        "batchNumber=%d must not be negative",
-        entry.getBatch().getBatchNumber());
-    validateLength("writerId", entry.getBatch().getWriterId());
-    validateLength("sourceId", entry.getSourceId());
+    validateBatch(
+        entry.getBatch().getWriterId(), entry.getBatch().getBatchNumber(), entry.getSourceId());
+    if (entry.getMembersCount() > 0 || entry.hasPredecessor()) {
+      requireCondition(
+          entry.hasData()
+              && entry.getData().getKind() == DataChange.Kind.WRITE
+              && entry.getBatch().getIncarnation() != 0,
+          "Only a write to an existing table can have members or a predecessor");
+    }
+    if (entry.hasPredecessor()) {
+      validatePredecessor(entry.getPredecessor(), entry.getBatch().getBatchNumber());
+    }
     validateLength("operation", entry.getOperation());
     validateLength("principal", entry.getPrincipal());
     switch (entry.getChangeCase()) {
@@ -156,6 +164,43 @@ final class RequestValidator {
       case CHANGE_NOT_SET -> requireCondition(false, "The entry has no change of a known kind");
       case DROP -> {}
     }
+  }
+
+  /** Is not part of {@link #validateRequest}, so that the refusal can name the member. */
+  static void validateMember(GroupMember member) {
+    validateBatch(member.getWriterId(), member.getBatchNumber(), member.getSourceId());
+    validateLength("operation", member.getOperation());
+    validateLength("principal", member.getPrincipal());
+    if (member.hasPredecessor()) {
+      validatePredecessor(member.getPredecessor(), member.getBatchNumber());
+    }
+    List<Long> numbers = member.getUploadNumbersList();
+    requireCondition(
+        numbers.isEmpty()
+            || (member.getLeaseId() > 0
+                && numbers.stream()
+                        .filter(number -> number > 0 && number < Long.MAX_VALUE)
+                        .distinct()
+                        .count()
+                    == numbers.size()),
+        "The member's %d uploads need a lease, and distinct positive numbers",
+        numbers.size());
+  }
+
+  private static void validateBatch(String writerId, long batchNumber, String sourceId) {
+    requireCondition(!writerId.isEmpty(), "writerId must not be empty");
+    requireCondition(batchNumber >= 0, "batchNumber=%d must not be negative", batchNumber);
+    validateLength("writerId", writerId);
+    validateLength("sourceId", sourceId);
+  }
+
+  private static void validatePredecessor(Predecessor predecessor, long batchNumber) {
+    requireCondition(
+        predecessor.getBatchNumber() >= -1 && predecessor.getBatchNumber() < batchNumber,
+        "The predecessor's batchNumber=%d must be at least -1, and below batchNumber=%d",
+        predecessor.getBatchNumber(),
+        batchNumber);
+    validateLength("The predecessor's sourceId", predecessor.getSourceId());
   }
 
   private static void validateDataChange(DataChange change) {

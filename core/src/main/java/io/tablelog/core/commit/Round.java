@@ -31,14 +31,13 @@ import io.tablelog.core.message.Refusal;
 import io.tablelog.core.runtime.LazyValues;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.ControlState;
+import io.tablelog.core.state.EntryBatches;
 import io.tablelog.core.state.LeaseHolders;
 import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.StateTransition;
 import io.tablelog.core.state.TableState;
-import io.tablelog.core.state.TableVersion;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,13 +59,6 @@ final class Round {
 
   private static final long MAXIMUM_CLOCK_CORRECTION_MS = 60_000;
 
-  /** A BatchKey's first {@code hashCode} would slow a new process, by building descriptors. */
-  private record BatchName(long incarnation, String writerId, long batchNumber) {
-    BatchName(BatchKey key) {
-      this(key.getIncarnation(), key.getWriterId(), key.getBatchNumber());
-    }
-  }
-
   private final TableState state;
   private final BatchTracker batches;
   private final Reservations reservations;
@@ -75,7 +67,7 @@ final class Round {
   private final List<LogRecord> records = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
 
-  private final Map<BatchName, BatchRecord> acceptedBatches = new HashMap<>();
+  private final AcceptedBatches acceptedBatches = new AcceptedBatches();
   private final Map<Long, InboxReceipt> receipts = new LinkedHashMap<>();
   private final List<PendingCommit> localCommits = new ArrayList<>();
   private final Supplier<Map<Long, Long>> leaseIdsByRequestId;
@@ -215,12 +207,13 @@ final class Round {
   private @Nullable Decision checkBatch(PendingCommit pending) {
     List<BatchKey> keys = pending.listBatchKeys(state.getHeader());
     BatchTracker.Status status = batches.findStatus(keys, pending.batchLookups);
-    if (status.needsLookup()) {
+    if (status.needsLookup()
+        || !pending.listUnknownGroupKeys(batches, state.getHeader()).isEmpty()) {
       return Postponed.NEEDS_PREPARATION;
     }
     BatchRecord original = status.original();
     for (BatchKey key : keys) {
-      original = original != null ? original : acceptedBatches.get(new BatchName(key));
+      original = original != null ? original : acceptedBatches.findBatch(key);
     }
     return original == null
         ? null
@@ -233,6 +226,11 @@ final class Round {
       LeaseAccess.checkAccess(pending.request, commit.record(), transition);
       Refusal refusal =
           RecordRules.checkRequest(pending.request, commit, transition, state.getSequence());
+      if (pending.hasMembersOrPredecessor()) {
+        refusal =
+            new GroupCheck(pending, batches, acceptedBatches, transition)
+                .checkGroup(commit, state.getHeader(), refusal);
+      }
       return refusal == null ? null : Decision.refuseCommit(refusal);
     } catch (ServiceException | IllegalArgumentException failure) {
       return new Decision.Invalid(failure);
@@ -428,8 +426,7 @@ final class Round {
     if (entry.getData().getTransactionLeaseId() != 0) {
       reservations.updateReservations(transition);
     }
-    BatchRecord batch = TableVersion.createBatchRecord(entry, header);
-    acceptedBatches.put(new BatchName(batch.getKey()), batch);
+    EntryBatches.listRecords(entry, header).forEach(acceptedBatches::addBatch);
     return Decision.acceptCommit(entry.getVersion());
   }
 

@@ -54,7 +54,7 @@ final class BatchReader {
         .thenAccept(
             stored -> {
               BatchRecord found = stored.record();
-              long maximumBatchNumber = stored.maximumBatchNumber();
+              long maximumBatchNumber = stored.getMaximumBatchNumber();
               for (BatchRecord recent : state.tail().listBatchesAfter(0)) {
                 BatchKey recentKey = recent.getKey();
                 if (recentKey.getIncarnation() == key.getIncarnation()

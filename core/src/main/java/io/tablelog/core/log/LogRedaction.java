@@ -106,6 +106,9 @@ public final class LogRedaction {
 
   private static void redactEntry(Entry.Builder entry, Map<PartReference, PartReference> copies) {
     entry.setOperation(removeComment(entry.getOperation()));
+    entry
+        .getMembersBuilderList()
+        .forEach(member -> member.setOperation(removeComment(member.getOperation())));
     if (entry.hasData()) {
       redactFiles(entry.getDataBuilder().getAddedBuilder(), copies);
       redactFiles(entry.getDataBuilder().getRemovedBuilder(), copies);

@@ -3,6 +3,7 @@ package io.tablelog.core.service;
 import com.google.common.base.Ascii;
 import com.google.common.base.Enums;
 import com.google.common.collect.Maps;
+import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.message.CallerRights;
 import io.tablelog.core.message.CommitRequest;
@@ -36,6 +37,9 @@ public record Caller(String principal, Map<String, Right> rights, TokenPrincipal
     CommitRequest.Builder authorized = request.toBuilder().clearLeaseRestriction();
     if (request.getRecord().hasEntry()) {
       authorized.getRecordBuilder().getEntryBuilder().setPrincipal(principal);
+      if (request.getRecord().getEntry().getMembersCount() > 0) {
+        authorizeMembers(authorized);
+      }
     } else if (request.getRecord().hasOpenLease()) {
       LeaseHolder.Builder holder = authorized.getLeaseHolderBuilder().setPrincipal(principal);
       // A lease of this kind defers checkpoints, so only an engine may open one, for itself.
@@ -48,6 +52,17 @@ public record Caller(String principal, Map<String, Right> rights, TokenPrincipal
           LeaseRestriction.newBuilder().setPrincipal(principal).setTokens(tokens));
     }
     return authorized.build();
+  }
+
+  private void authorizeMembers(CommitRequest.Builder request) {
+    request.setMemberTokens(tokens);
+    boolean isAdmin = hasRight(request.getTable(), Right.ADMIN);
+    for (GroupMember.Builder member :
+        request.getRecordBuilder().getEntryBuilder().getMembersBuilderList()) {
+      if (member.getPrincipal().isEmpty()) {
+        member.setPrincipal(principal).setMayUseAnyLease(isAdmin);
+      }
+    }
   }
 
   /** Returns the caller that a server described. An unknown right allows nothing. */

@@ -3,6 +3,7 @@ package io.tablelog.core.service;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.message.CommitRequest;
 
@@ -16,11 +17,22 @@ public enum Right {
   /** Create, alter, restore, import, drop, and commit cleanup's decisions. */
   ADMIN;
 
-  /** Returns the right that committing {@code request} needs. */
+  /** Returns the right that committing {@code request} needs, once it names its caller. */
   public static Right getRequiredRight(CommitRequest request) {
-    return request.hasCreation() || request.hasAlteration()
+    return request.hasCreation()
+            || request.hasAlteration()
+            || actsForOthers(request.getRecord().getEntry())
         ? ADMIN
         : getRequiredRight(request.getRecord());
+  }
+
+  private static boolean actsForOthers(Entry entry) {
+    return entry.getMembersCount() > 0
+        && entry.getMembersList().stream()
+            .anyMatch(
+                member ->
+                    member.getMayUseAnyLease()
+                        || !member.getPrincipal().equals(entry.getPrincipal()));
   }
 
   /** Returns the right that committing {@code record} needs. */

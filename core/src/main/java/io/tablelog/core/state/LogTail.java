@@ -48,7 +48,9 @@ public final class LogTail {
         new Summary(
             file.getSequence(),
             file.byteCount() + stagedByteCount,
-            entries.stream().map(entry -> TableVersion.createBatchRecord(entry, header)).toList()));
+            entries.stream()
+                .flatMap(entry -> EntryBatches.listRecords(entry, header).stream())
+                .toList()));
   }
 
   LogTail removeThrough(long sequence) {

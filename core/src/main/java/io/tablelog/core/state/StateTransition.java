@@ -11,6 +11,7 @@ import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.Erasure;
 import io.tablelog.core.format.ErasureProgress;
+import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
@@ -190,6 +191,7 @@ public final class StateTransition {
     }
     TableVersion.applyToHeader(header, entry, timestampMs);
     if (entry.hasData()) {
+      entry.getMembersList().forEach(this::consumeInputs);
       applyDataChange(entry.getData(), entry.getBatch().getWriterId());
     } else if (entry.hasDrop()) {
       if (keptLeaseId != 0) {
@@ -217,6 +219,15 @@ public final class StateTransition {
     if (change.getKind() == DataChange.Kind.RESTORE
         && !header.getRestoreSequencesList().contains(sequence)) {
       header.addRestoreSequences(sequence);
+    }
+  }
+
+  /** No key enters the lease's digest, so cleanup takes the inputs for orphans. */
+  private void consumeInputs(GroupMember member) {
+    for (long number : member.getUploadNumbersList()) {
+      consumeUpload(
+          ConsumedUpload.newBuilder().setLeaseId(member.getLeaseId()).setNumber(number).build(),
+          member.getWriterId());
     }
   }
 

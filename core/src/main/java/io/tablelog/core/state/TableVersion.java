@@ -6,7 +6,6 @@ import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.TableHeader;
-import io.tablelog.core.format.TableHeaderOrBuilder;
 import io.tablelog.core.index.FileIndex;
 
 /** The definition, totals and files of one committed version. Immutable. */
@@ -18,22 +17,12 @@ public record TableVersion(TableHeader header, FileIndex files) {
     return new TableVersion(next.build(), applyToFiles(files, entry));
   }
 
-  /** Returns what the batch map holds for {@code entry}. */
-  public static BatchRecord createBatchRecord(Entry entry, TableHeaderOrBuilder header) {
-    return BatchRecord.newBuilder()
-        .setKey(BatchScopes.resolveKey(entry.getBatch(), header))
-        .setVersion(entry.getVersion())
-        .setSourceId(entry.getSourceId())
-        .build();
-  }
-
   static void applyToHeader(TableHeader.Builder header, Entry entry, long timestampMs) {
     long version = entry.getVersion();
-    header
-        .setVersion(version)
-        .setVersionTimestampMs(timestampMs)
-        .setBatchDigest(
-            header.getBatchDigest() + BatchRuns.hashRecord(createBatchRecord(entry, header)));
+    header.setVersion(version).setVersionTimestampMs(timestampMs);
+    for (BatchRecord batch : EntryBatches.listRecords(entry, header)) {
+      header.setBatchDigest(header.getBatchDigest() + BatchRuns.hashRecord(batch));
+    }
     switch (entry.getChangeCase()) {
       case DATA -> {
         addToTotals(header, entry.getData().getAdded(), 1);

@@ -18,6 +18,7 @@ import io.tablelog.storage.ObjectKeys;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -141,15 +142,15 @@ class BatchRunsTest {
   }
 
   private void assertLookup(BatchRuns runs, BatchKey key) {
-    long expectedMaximum =
+    BatchRecord expectedHighest =
         expectedRecords.keySet().stream()
             .filter(other -> other.getIncarnation() == key.getIncarnation())
             .filter(other -> other.getWriterId().equals(key.getWriterId()))
-            .mapToLong(BatchKey::getBatchNumber)
-            .max()
-            .orElse(-1);
+            .max(Comparator.comparingLong(BatchKey::getBatchNumber))
+            .map(expectedRecords::get)
+            .orElse(null);
     assertThat(runs.lookUpBatch(key).join())
-        .isEqualTo(new BatchLookup(expectedRecords.get(key), expectedMaximum));
+        .isEqualTo(new BatchLookup(expectedRecords.get(key), expectedHighest));
   }
 
   /** Writes a checkpoint, deletes the parts that it replaces, and returns the bytes written. */

@@ -1,0 +1,20 @@
+package io.tablelog.client;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The calls for groups of batches that need no transaction. Internal to Tablelog's modules. */
+public final class BatchGroups {
+  private BatchGroups() {}
+
+  /** Returns an id for a batch without one. {@code uniqueName} belongs to one table handle. */
+  public static BatchId generateBatchId(String uniqueName, long batchNumber) {
+    return BatchId.generateBatchId(uniqueName, batchNumber);
+  }
+
+  /** Like {@link AsyncTransaction#commitGroup}, but it needs no lease of its own. */
+  public static CompletableFuture<Committed> commitAppend(
+      Append append, List<GroupedBatch> members) {
+    return append.commitGroup(members);
+  }
+}
