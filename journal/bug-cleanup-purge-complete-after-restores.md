@@ -6,3 +6,4 @@
 - **Fix.** After the erasure, when no restore can reach the rewrite's inputs any more, it reads the history since the start of that rewrite. If a restore has added files with deleted rows, or the table has dropped columns, it rewrites again. It is incomplete after five rounds, or at once if it does not wait for the retention.
 - **Cost.** A read of the history for the duration of a round. A drop during the last round costs another round.
 - **Test.** `PurgeTest.isCompleteOnlyIfNoRestoreHasUndoneItsLastRewrite` and `isIncompleteIfTheDeletedRowsFileIsRestoredJustBeforeItExpires`
+- **Replaced.** [A purge now covers everything up to its version](purge-version.md), which removed this mechanism. It searches again after each erasure.

@@ -7,3 +7,4 @@
   released worker are not recognized.
 - **Cost:** On a table with dropped columns, compaction reads the footer of each input once more.
 - **Test:** `PurgeTest.isIncompleteWhileACompactedFileWithADroppedColumnIsRetained`
+- **Replaced.** [A purge now covers everything up to its version](purge-version.md), which removed this mechanism. It reads the footers of removed files.

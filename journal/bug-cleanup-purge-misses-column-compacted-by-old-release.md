@@ -6,3 +6,4 @@
 - **Fix.** The default is inverted. On a table with dropped columns, a compaction is harmless only with the operation `compact: no dropped column`, which the compactor sets after it has read the footers. Reading the footers in the purge instead would have cost one request for each input of the retention period.
 - **Cost.** On such a table, any other compaction of a matching file moves `retained_until`.
 - **Test.** `PurgeTest.isIncompleteAfterACompactionThatDidNotLookForDroppedColumns`, and `isCompleteAfterACompactionOfFilesWithoutTheDroppedColumn` for the valid case
+- **Replaced.** [A purge now covers everything up to its version](purge-version.md), which removed this mechanism. It reads the footers of removed files.

@@ -6,3 +6,4 @@
 - **Fix:** A step is repeated if the definition changes while it runs. It selects all rows if the filter no longer binds as it did at the start, or after three such changes.
 - **Cost:** Such a purge rewrites every file with deleted rows or a dropped column. Each filtered step has four more requests for the head.
 - **Test:** `PurgeTest.completesIfTheFilteredColumnIsDroppedAfterTheRewrite` and `isIncompleteIfAnotherColumnTakesTheFilteredNameAfterTheRewrite`.
+- **Replaced.** [A purge now covers everything up to its version](purge-version.md), which removed this mechanism. The filter only sets the order.

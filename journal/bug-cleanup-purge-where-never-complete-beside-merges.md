@@ -6,3 +6,4 @@
 - **Fix:** An added file counts if it, or a compaction output that derives from it, may match and later loses a row. A commit also counts if its fully matching files have more rows than the table gained, as after an update that anonymizes a row and sets the filtered column.
 - **Cost:** The search reads the file lists of more compactions. The log cannot tell this merge from one that moves a row to tenant a and inserts one of b, so a filter on the new values of a row that still exists may miss its earlier version. The manual says to select such a row by its key or old values.
 - **Test:** `PurgeTest.completesBesideAMergeThatInsertsMatchingRows`. The two tests `erasesTheRowVersionBefore...` check that earlier versions are still erased.
+- **Replaced.** [A purge now covers everything up to its version](purge-version.md), which removed this mechanism. The rerun names its version.

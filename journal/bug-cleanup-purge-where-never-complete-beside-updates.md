@@ -6,3 +6,4 @@
 - **Fix:** The search takes a redacted file's description from the baseline, and ignores a file that [lost no row](bug-cleanup-purge-where-never-complete-beside-merges.md). [One case](bug-cleanup-purge-where-incomplete-after-repeated-updates.md) stays open.
 - **Cost:** One scan of the baseline, if the search reaches a redacted object.
 - **Test:** `PurgeTest.completesBesideRedactedUpdatesOfOtherRows`.
+- **Replaced.** [A purge now covers everything up to its version](purge-version.md), which removed this mechanism. The rerun names its version.

@@ -63,13 +63,27 @@ class PurgeCommandTest {
   }
 
   @Test
-  void rewritesOnlyTheSelectedFiles() throws IOException {
+  void erasesTheRowsOutsideItsFilterToo() throws IOException {
     JsonNode result = runner.runJson("purge", "t", "--where=region = 'north'", "--retention=0s");
 
     assertThat(result.get("complete").asBoolean()).isTrue();
-    assertThat(result.get("rewritten_file_count").asLong()).isEqualTo(1);
+    assertThat(result.get("rewritten_file_count").asLong()).isEqualTo(2);
     assertThat(ObjectText.findFiles(warehouse, "FIRST")).isEmpty();
-    assertThat(ObjectText.findFiles(warehouse, "SECOND")).isNotEmpty();
+    assertThat(ObjectText.findFiles(warehouse, "SECOND")).isEmpty();
+  }
+
+  @Test
+  void ignoresTheDeletesAfterItsVersion() {
+    assertThat(runner.runText("purge", "t")).contains("--version 3");
+    assertThat(runner.runJson("purge", "t", "--retention=0s").get("complete").asBoolean()).isTrue();
+    runner.runText("alter", "t", "--set-property=retention=1d");
+    runner.runText("delete", "t", "--where=region = 'south'", "--no-batch-id");
+
+    JsonNode result = runner.runJson("purge", "t", "--version=3");
+
+    assertThat(result.get("complete").asBoolean()).isTrue();
+    assertThat(result.get("version").asLong()).isEqualTo(3);
+    assertThat(runner.runJson("purge", "t").get("complete").asBoolean()).isFalse();
   }
 
   @Test
@@ -161,6 +175,7 @@ class PurgeCommandTest {
 
     assertThat(runner.runFailure(2, "purge", "t", "--retention=1s")).contains("property");
     assertThat(runner.runFailure(2, "purge", "t", "--where=absent = 1")).contains("absent");
+    assertThat(runner.runFailure(2, "purge", "t", "--version=99")).contains("version=99");
     assertThat(runner.runFailure(2, "purge", "missing")).contains("missing");
     assertThat(runner.runFailure(2, "upgrade", "missing")).contains("missing");
     assertThat(runner.runFailure(2, "alter", "t", "--set-property=erasure-deadline=soon"))

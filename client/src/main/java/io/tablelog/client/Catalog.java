@@ -8,7 +8,6 @@ import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.cleanup.StoredRetention;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.engine.Verification;
-import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.storage.ObjectStore;
@@ -160,14 +159,14 @@ public final class Catalog implements AutoCloseable {
   }
 
   /**
-   * Returns where the deleted rows that match {@code filter} may remain, outside the live files.
+   * Returns where the values that were deleted up to the version of {@code query} may remain.
    *
    * @param options selects the retention
    */
-  public DeletedValues findDeletedValues(String name, CleanupOptions options, Predicate filter) {
+  public DeletedValues findDeletedValues(
+      String name, CleanupOptions options, DeletedValues.Query query) {
     return Blocking.awaitResult(
-        catalog.retryDuringOutage(
-            () -> DeletedValues.findValues(getEngine(name), options, filter)));
+        catalog.retryDuringOutage(() -> DeletedValues.findValues(getEngine(name), options, query)));
   }
 
   /**

@@ -26,7 +26,11 @@ import picocli.CommandLine.Parameters;
     name = "purge",
     description =
         "Erase deleted rows from all objects now, as far as the retention allows. Works on dropped tables too.",
-    footer = {"  tablelog purge tags", "  tablelog purge tags --where \"id = 7\" --retention 1s"})
+    footer = {
+      "  tablelog purge tags",
+      "  tablelog purge tags --version 42",
+      "  tablelog purge tags --where \"id = 7\" --retention 1s"
+    })
 public final class PurgeCommand extends EngineCommand {
   @Parameters(paramLabel = "TABLE", description = "The table's name.")
   private String tableName;
@@ -34,8 +38,15 @@ public final class PurgeCommand extends EngineCommand {
   @Option(
       names = "--where",
       paramLabel = "SQL",
-      description = "Rewrite only the files that may have had such rows.")
+      description = "Rewrite the files that may have had such rows before the others.")
   private @Nullable String condition;
+
+  @Option(
+      names = "--version",
+      paramLabel = "N",
+      description =
+          "Erase what was deleted up to this version, which an earlier purge has printed. Default: the head.")
+  private @Nullable Long version;
 
   @Option(
       names = "--retention",
@@ -54,14 +65,17 @@ public final class PurgeCommand extends EngineCommand {
         retention.map(CleanupOptions.DEFAULT::withRetention).orElse(CleanupOptions.DEFAULT);
     PurgeResult result;
     try (MaintenanceWorker worker = new MaintenanceWorker(catalog, createWorkerSettings())) {
-      result = worker.purgeTable(tableName, filter, options);
+      result =
+          version == null
+              ? worker.purgeTable(tableName, filter, options)
+              : worker.resumePurge(tableName, version, filter, options);
     }
     result.delays().forEach(delay -> getConsole().printMessage("warning: " + delay.message()));
     printResult(result, describeResult(result));
     if (isBlocked(result)) {
       throw new CommandFailedException(
-          "The purge of table %s is incomplete; run it again once nothing delays it"
-              .formatted(tableName));
+          "The purge of table %s is incomplete; run it again with --version %d once nothing delays it"
+              .formatted(tableName, result.version()));
     }
   }
 
@@ -94,8 +108,8 @@ public final class PurgeCommand extends EngineCommand {
     }
     if (result.retainedUntil() != null) {
       sentences.add(
-          "Retained versions may hold deleted rows until %s."
-              .formatted(result.retainedUntil().truncatedTo(ChronoUnit.SECONDS)));
+          "Retained versions may hold deleted rows until %s. After that, run the purge again with --version %d."
+              .formatted(result.retainedUntil().truncatedTo(ChronoUnit.SECONDS), result.version()));
     }
     return String.join(" ", sentences);
   }

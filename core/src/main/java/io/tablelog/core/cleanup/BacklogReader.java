@@ -67,6 +67,7 @@ record BacklogReader(
             delays,
             (deadline, found) ->
                 new ErasureBacklog(
+                    head.getVersion(),
                     getErasableSequence(),
                     getErasedSequence(),
                     deadline,

@@ -5,137 +5,138 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.expression.BoundPredicate;
-import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileRedaction;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LogRecord;
-import io.tablelog.core.format.PredicateProto;
-import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.index.FileSets;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogRedaction;
 import io.tablelog.core.log.LogSearch;
+import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.runtime.Futures;
-import io.tablelog.core.schema.TableDefinition;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
- * Finds the last log object that takes a deleted row's values out of the table's state. Compactions
- * make the head erasable all the time, but drop values only from inputs with a deletion vector or a
- * dropped column.
+ * Finds the last log object that takes a value out of the table's state which was deleted up to the
+ * query's version. Such a value leaves with a file that a row change up to that version removes,
+ * with a file that has a deletion vector from that time or a dropped column, or with the predicate
+ * of a transaction that had begun by then.
  */
 final class DeletedValueSearch {
   /** S3 truncates modification times to seconds, so cleanup rounds them up. */
   private static final Duration EXPIRY_MARGIN = Duration.ofSeconds(1);
 
-  /** A log object that is the answer if {@code check} yields true and no later one is. */
+  private static final int PAGE_BYTE_COUNT = 256 << 10;
+
+  /** A log object that takes a deleted value out of the state if {@code check} yields true. */
   private record Candidate(long sequence, Supplier<CompletableFuture<Boolean>> check) {}
 
   private final BacklogReader reader;
   private final TableEngine engine;
   private final TableHeader header;
-  private final BoundPredicate filter;
-  private final Set<ByteString> filterValues;
+  private final DeletedValues.Query query;
+  private final long erasedSequence;
+
+  /** The content hashes of the files whose deleted rows were all deleted after the version. */
+  private final Set<Long> laterVectorHashes = new HashSet<>();
+
+  /** In ascending order. Their checks need I/O, so they run from the last to the first match. */
   private final Deque<Candidate> candidates = new ArrayDeque<>();
 
   private final Set<String> removedImportPaths = new TreeSet<>();
   private final Set<String> importLocations = new TreeSet<>();
-  private DroppedColumns droppedColumns = DroppedColumns.NONE;
+  private long checkedSequence;
+  private long lastDeletionSequence;
   private long sequence;
-  private boolean hasUnmatchedLiveFiles;
+  private boolean hasLiveFiles;
 
-  DeletedValueSearch(BacklogReader reader, Predicate filter) {
+  DeletedValueSearch(BacklogReader reader, DeletedValues.Query query) {
     this.reader = reader;
     this.engine = reader.engine();
     this.header = reader.head().getHeader();
-    this.filter =
-        header.hasDefinition()
-            ? filter.bindToSchema(TableDefinition.fromProto(header.getDefinition()).getSchema())
-            : BoundPredicate.ALWAYS_TRUE;
-    this.filterValues =
-        streamTerms(this.filter.toProto())
-            .flatMap(term -> term.getValuesList().stream())
-            .collect(Collectors.toSet());
+    this.query = query;
+    this.erasedSequence = ErasureBacklog.getErasedSequence(header.getErasure());
+    DeletedValues previous = query.previous();
+    if (previous != null) {
+      checkedSequence = previous.headSequence();
+      sequence = previous.sequence();
+      removedImportPaths.addAll(previous.imports().paths());
+      importLocations.addAll(previous.imports().locations());
+    }
   }
 
   CompletableFuture<DeletedValues> findValues() {
-    long headSequence = reader.head().getSequence();
-    long firstSequence = ErasureBacklog.getErasedSequence(header.getErasure()) + 1;
-    return findLastUntrackedObject()
-        .thenAccept(untracked -> sequence = untracked)
-        .thenCompose(unused -> findDroppedColumns())
-        .thenAccept(columns -> droppedColumns = columns)
+    return Futures.recoverFailure(
+            searchLog(),
+            DamagedPartException.class,
+            damage -> {
+              // A concurrent redaction deletes staged lists, and a lost one may have named any
+              // file.
+              laterVectorHashes.clear();
+              includeSequence(reader.getErasableSequence());
+              return completedFuture(null);
+            })
+        .thenCompose(unused -> searchLiveFiles())
+        .thenCompose(unused -> addImportLocations(header))
         .thenCompose(
             unused ->
+                sequence == 0 ? completedFuture(Instant.EPOCH) : reader.readTimestamp(sequence))
+        .thenApply(
+            time ->
+                new DeletedValues(
+                    reader.head().getSequence(),
+                    erasedSequence,
+                    sequence,
+                    time.plus(reader.schedule().retention()).plus(EXPIRY_MARGIN),
+                    new RemovedImports(
+                        List.copyOf(importLocations), List.copyOf(removedImportPaths)),
+                    hasLiveFiles));
+  }
+
+  private CompletableFuture<Void> searchLog() {
+    long headSequence = reader.head().getSequence();
+    return findLastUntrackedObject()
+        .thenAccept(this::includeSequence)
+        .thenCompose(
+            unused -> LogSearch.findVersion(engine.getLog(), headSequence, query.version() + 1))
+        .thenCompose(
+            nextSequence ->
                 new GarbageChain(engine.getLog())
-                    .visitObjects(firstSequence, headSequence, this::visitObject))
+                    .visitObjects(
+                        Math.min(nextSequence, erasedSequence + 1),
+                        headSequence,
+                        this::visitObject))
         .thenRun(
             () ->
                 reader
                     .head()
                     .getLeases()
                     .values()
-                    .forEach(lease -> addLease(header.getErasure().getErasableSequence(), lease)))
-        .thenCompose(
-            unused -> new RowVersionSearch(reader, filter, this::addRowVersion).visitReferences())
-        .thenCompose(unused -> Futures.repeatStep(this::checkLastCandidate))
-        .thenCompose(unused -> addImportLocations(header))
-        .thenCompose(unused -> describeValues());
+                    .forEach(lease -> addLease(reader.getErasableSequence(), lease)))
+        .thenCompose(unused -> Futures.repeatStep(this::checkLastCandidate));
   }
 
-  /** Returns the result for a log of which every erasable object matches. */
-  CompletableFuture<DeletedValues> assumeAllValues() {
-    sequence = reader.getErasableSequence();
-    hasUnmatchedLiveFiles = !filter.equals(BoundPredicate.ALWAYS_TRUE);
-    return describeValues();
-  }
-
-  private void addRowVersion(RowVersionSearch.FileReference reference) {
-    if (reference.isLive()) {
-      hasUnmatchedLiveFiles = true;
-    } else {
-      sequence = Math.max(sequence, reference.sequence());
-      trackImportedFile(reference.path());
-    }
-  }
-
-  private CompletableFuture<DeletedValues> describeValues() {
-    return (sequence == 0 ? completedFuture(Instant.EPOCH) : reader.readTimestamp(sequence))
-        .thenApply(
-            time ->
-                new DeletedValues(
-                    sequence,
-                    time.plus(reader.schedule().retention()).plus(EXPIRY_MARGIN),
-                    new RemovedImports(
-                        List.copyOf(importLocations), List.copyOf(removedImportPaths)),
-                    hasUnmatchedLiveFiles));
-  }
-
-  private CompletableFuture<DroppedColumns> findDroppedColumns() {
-    return header.hasDefinition()
-        ? DroppedColumns.findColumns(
-            engine.getLog(),
-            reader.head().getSequence(),
-            header.getDefinitionVersion(),
-            TableDefinition.fromProto(header.getDefinition()))
-        : completedFuture(DroppedColumns.NONE);
+  private void includeSequence(long objectSequence) {
+    sequence = Math.max(sequence, objectSequence);
   }
 
   /** Any object up to the upgrade from format version 1 may hold values. */
@@ -154,33 +155,96 @@ final class DeletedValueSearch {
   }
 
   private CompletableFuture<Void> visitObject(LogFile file) {
-    if (LogRedaction.getErasableSequence(file.body()) != file.getSequence()) {
-      return completedFuture(null);
+    return CleanupContext.runInOrder(file.getEntries(), entry -> visitEntry(file, entry))
+        .thenRun(
+            () ->
+                file.body().getClosedLeasesList().stream()
+                    .filter(lease -> !isLaterCompaction(lease, file))
+                    .forEach(
+                        lease -> addLease(LogRedaction.getErasableSequence(file.body()), lease)));
+  }
+
+  /** A compaction that began after the last deletion has declared only live partition values. */
+  private boolean isLaterCompaction(Lease lease, LogFile file) {
+    return lease.getOpenedSequence() > lastDeletionSequence
+        && file.getEntries().stream()
+            .map(Entry::getData)
+            .anyMatch(
+                change -> isCompaction(change) && change.getTransactionLeaseId() == lease.getId());
+  }
+
+  private CompletableFuture<Void> visitEntry(LogFile file, Entry entry) {
+    DataChange change = entry.getData();
+    FileSet removed = change.getRemoved();
+    boolean isLater = entry.getVersion() > query.version();
+    boolean dropsRows =
+        isCompaction(change) ? removed.getDeletedRowCount() > 0 : removed.getFileCount() > 0;
+    if (entry.hasDrop() || (!isLater && dropsRows)) {
+      lastDeletionSequence = file.getSequence();
+      includeSequence(file.getSequence());
     }
-    List<Entry> entries = file.getEntries();
-    if (entries.stream().anyMatch(Entry::hasDrop)) {
-      sequence = Math.max(sequence, file.getSequence());
+    if (query.droppedColumnCheck() != null
+        && removed.getFileCount() > 0
+        && file.getSequence() > checkedSequence) {
+      long objectSequence = file.getSequence();
+      int entryIndex = file.getEntries().indexOf(entry);
+      candidates.add(
+          new Candidate(objectSequence, () -> removesDroppedColumn(objectSequence, entryIndex)));
     }
-    file.body().getClosedLeasesList().stream()
-        .filter(
-            lease ->
-                entries.stream()
-                    .map(Entry::getData)
-                    .noneMatch(
-                        change ->
-                            isCompaction(change)
-                                && change.getTransactionLeaseId() == lease.getId()))
-        .forEach(lease -> addLease(file.getSequence(), lease));
-    if (entries.stream().anyMatch(this::mayDropValues)) {
-      long candidateSequence = file.getSequence();
-      candidates.add(new Candidate(candidateSequence, () -> mayDropMatches(candidateSequence)));
+    boolean changesVectors =
+        removed.getDeletedRowCount() + change.getAdded().getDeletedRowCount() > 0;
+    return trackImportedFiles(removed)
+        .thenCompose(
+            unused ->
+                isLater && changesVectors
+                    ? loadFiles(change.getAdded())
+                        .thenAcceptBoth(
+                            loadFiles(removed),
+                            (addedFiles, removedFiles) ->
+                                trackVectors(file, change, addedFiles, removedFiles))
+                    : completedFuture(null));
+  }
+
+  /**
+   * Applies a change after the version. A restore, or a transaction that began before the version,
+   * can add a vector that hides rows which were deleted earlier.
+   */
+  private void trackVectors(
+      LogFile object, DataChange change, List<DataFile> added, List<DataFile> removed) {
+    Map<Long, Boolean> isLaterByHash = new HashMap<>();
+    for (DataFile file : removed) {
+      long hash = FileRedaction.getContentHash(file);
+      isLaterByHash.put(hash, laterVectorHashes.remove(hash) || file.getDeletedRowCount() == 0);
     }
-    return CleanupContext.runInOrder(entries, this::trackImportedFiles);
+    if (isLaterByHash.containsValue(false)) {
+      includeSequence(object.getSequence());
+    }
+    Optional<Boolean> beganLater =
+        object.body().getClosedLeasesList().stream()
+            .filter(lease -> lease.getId() == change.getTransactionLeaseId())
+            .map(lease -> lease.getPinnedVersion() >= query.version())
+            .findFirst();
+    if (change.getKind() != DataChange.Kind.RESTORE && beganLater.orElse(true)) {
+      added.stream()
+          .filter(file -> file.getDeletedRowCount() > 0)
+          .map(FileRedaction::getContentHash)
+          .filter(hash -> isLaterByHash.getOrDefault(hash, beganLater.isPresent()))
+          .forEach(laterVectorHashes::add);
+    }
+  }
+
+  private void addLease(long endSequence, Lease lease) {
+    if (lease.hasPinnedVersion()
+        && lease.getPinnedVersion() <= query.version()
+        && lease.getRenewalCount() > 0
+        && !ExportErasure.protectsExports(lease)) {
+      candidates.add(new Candidate(endSequence, () -> hasRecordedPredicate(lease)));
+    }
   }
 
   private CompletableFuture<Boolean> checkLastCandidate() {
     Candidate last = candidates.pollLast();
-    return last == null || last.sequence() <= sequence
+    return last == null || last.sequence() <= Math.max(sequence, erasedSequence)
         ? completedFuture(false)
         : last.check()
             .get()
@@ -191,82 +255,7 @@ final class DeletedValueSearch {
                 });
   }
 
-  private static boolean isCompaction(DataChange change) {
-    return change.getKind() == DataChange.Kind.COMPACTION;
-  }
-
-  private boolean mayDropValues(Entry entry) {
-    FileSet removed = entry.getData().getRemoved();
-    return (isCompaction(entry.getData()) && droppedColumns.fieldIds().isEmpty())
-        ? removed.getDeletedRowCount() > 0
-        : removed.getFileCount() > 0;
-  }
-
-  private boolean mayDropValues(Entry entry, DataFile removed) {
-    return !isCompaction(entry.getData())
-        || removed.getDeletedRowCount() > 0
-        || droppedColumns.mayBeStoredIn(removed)
-        || entry.getOperation().equals(DeletedValues.PURGE_OPERATION)
-        || (!droppedColumns.fieldIds().isEmpty()
-            && !entry.getOperation().equals(DeletedValues.CHECKED_COMPACTION_OPERATION));
-  }
-
-  private CompletableFuture<Boolean> mayDropMatches(long objectSequence) {
-    return engine
-        .getLog()
-        .readFile(objectSequence)
-        .thenApply(file -> file.getEntries().stream().filter(this::mayDropValues).toList())
-        .thenCompose(entries -> Futures.mapConcurrently(entries, 1, this::mayRemoveMatches))
-        .thenApply(results -> results.contains(true));
-  }
-
-  private CompletableFuture<Boolean> mayRemoveMatches(Entry entry) {
-    if (header.getImportLocationsCount() > 0
-        && header.getDefinition().getPartitionFieldIdsCount() > 0
-        && entry.getData().getRemoved().getDeletedRowCount() > 0) {
-      // The Puffin object of any vector may name the partition directory of a matching file.
-      return completedFuture(true);
-    }
-    StatisticsSelection statistics = StatisticsSelection.of(filter.getFieldIds());
-    return loadMatches(entry, entry.getData().getRemoved())
-        .thenApply(files -> files.stream().filter(file -> mayDropValues(entry, file)).toList())
-        .thenCompose(
-            files ->
-                files.isEmpty() || !files.stream().allMatch(statistics::isOmittedFrom)
-                    ? completedFuture(!files.isEmpty())
-                    : engine
-                        .runAtVersion(
-                            entry.getVersion() - 1,
-                            before -> before.files().findAdditions(files, statistics))
-                        .thenApply(
-                            additions ->
-                                files.stream()
-                                    .anyMatch(
-                                        file ->
-                                            filter.mayMatch(additions.getOrDefault(file, file))))
-                        // Without the statistics, of an expired version for example, the files may
-                        // match.
-                        .exceptionally(failure -> true));
-  }
-
-  /** The filter does not apply to the files of an earlier incarnation. */
-  private CompletableFuture<List<DataFile>> loadMatches(Entry entry, FileSet files) {
-    BoundPredicate predicate =
-        entry.getVersion() > header.getIncarnation() ? filter : BoundPredicate.ALWAYS_TRUE;
-    return FileSets.loadFiles(files, engine.getParts(), part -> true)
-        .thenApply(
-            lists -> lists.stream().flatMap(List::stream).filter(predicate::mayMatch).toList());
-  }
-
-  private void addLease(long objectSequence, Lease lease) {
-    if (lease.hasPinnedVersion()
-        && lease.getRenewalCount() > 0
-        && !ExportErasure.protectsExports(lease)) {
-      candidates.add(new Candidate(objectSequence, () -> hasMatchingPredicate(lease)));
-    }
-  }
-
-  private CompletableFuture<Boolean> hasMatchingPredicate(Lease lease) {
+  private CompletableFuture<Boolean> hasRecordedPredicate(Lease lease) {
     AtomicBoolean isMatch = new AtomicBoolean();
     return engine
         .getLog()
@@ -277,56 +266,84 @@ final class DeletedValueSearch {
               isMatch.set(
                   file.body().getRecordsList().stream()
                       .map(LogRecord::getRenewLease)
-                      .filter(
+                      .anyMatch(
                           renewal ->
                               renewal.getLeaseId() == lease.getId()
-                                  && LogRedaction.setsPredicate(renewal))
-                      .anyMatch(
-                          renewal -> file.body().hasRedaction() || hasMatchingValue(renewal)));
+                                  && LogRedaction.setsPredicate(renewal)));
               return completedFuture(!isMatch.get());
             })
         .thenApply(unused -> isMatch.get());
   }
 
-  /** A partition value that the filter does not name stays in the partition's live files. */
-  private boolean hasMatchingValue(RenewLease renewal) {
-    boolean listsValues =
-        !filterValues.isEmpty()
-            && streamTerms(filter.toProto())
-                .allMatch(term -> term.getKind() == PredicateProto.Kind.IN);
-    return Stream.of(
-            renewal.getDeclaredPredicate(),
-            renewal.getReservation().getPredicate(),
-            renewal.getRewriteReservation().getPredicate())
-        .flatMap(DeletedValueSearch::streamTerms)
-        .anyMatch(
-            term ->
-                !Collections.disjoint(filterValues, term.getValuesList())
-                    || !(listsValues
-                        || header
-                            .getDefinition()
-                            .getPartitionFieldIdsList()
-                            .contains(term.getFieldId())));
+  private CompletableFuture<Boolean> removesDroppedColumn(long objectSequence, int entryIndex) {
+    return engine
+        .getLog()
+        .readFile(objectSequence)
+        .thenApply(file -> file.getEntries().get(entryIndex))
+        .thenCompose(entry -> loadFiles(entry.getData().getRemoved()))
+        .thenCompose(this::storesDroppedColumn);
   }
 
-  private static Stream<PredicateProto> streamTerms(PredicateProto predicate) {
-    return predicate.getValuesCount() > 0
-        ? Stream.of(predicate)
-        : predicate.getChildrenList().stream().flatMap(DeletedValueSearch::streamTerms);
+  private CompletableFuture<Void> searchLiveFiles() {
+    ByteString[] token = {ByteString.EMPTY};
+    return Futures.repeatStep(
+        () ->
+            reader
+                .head()
+                .files()
+                .scanFiles(
+                    BoundPredicate.ALWAYS_TRUE,
+                    StatisticsSelection.of(Set.of()),
+                    token[0],
+                    PAGE_BYTE_COUNT)
+                .thenCompose(
+                    page -> {
+                      token[0] = page.resumeToken();
+                      return page.files().stream().anyMatch(this::hasEarlierVector)
+                          ? completedFuture(true)
+                          : storesDroppedColumn(page.files());
+                    })
+                .thenApply(
+                    isMatch -> {
+                      hasLiveFiles = isMatch;
+                      return !isMatch && !token[0].isEmpty();
+                    }));
   }
 
-  private CompletableFuture<Void> trackImportedFiles(Entry entry) {
-    if (header.getImportLocationsCount() == 0) {
-      return completedFuture(null);
-    }
-    return loadMatches(entry, entry.getData().getRemoved())
-        .thenAccept(removed -> removed.forEach(file -> trackImportedFile(file.getPhysicalPath())));
+  private boolean hasEarlierVector(DataFile file) {
+    return file.getDeletedRowCount() > 0
+        && !laterVectorHashes.contains(FileRedaction.getContentHash(file));
   }
 
-  private void trackImportedFile(String path) {
-    if (header.getImportLocationsList().stream().anyMatch(path::startsWith)) {
-      removedImportPaths.add(path);
-    }
+  private CompletableFuture<Boolean> storesDroppedColumn(List<DataFile> files) {
+    var check = query.droppedColumnCheck();
+    return check == null
+        ? completedFuture(false)
+        : Futures.mapConcurrently(files, CleanupContext.CONCURRENCY, check)
+            .thenApply(results -> results.contains(true));
+  }
+
+  private static boolean isCompaction(DataChange change) {
+    return change.getKind() == DataChange.Kind.COMPACTION;
+  }
+
+  private CompletableFuture<List<DataFile>> loadFiles(FileSet files) {
+    return FileSets.loadFiles(files, engine.getParts(), part -> true)
+        .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
+  }
+
+  private CompletableFuture<Void> trackImportedFiles(FileSet removed) {
+    return header.getImportLocationsCount() == 0
+        ? completedFuture(null)
+        : loadFiles(removed)
+            .thenAccept(
+                files ->
+                    files.stream()
+                        .map(DataFile::getPhysicalPath)
+                        .filter(
+                            path ->
+                                header.getImportLocationsList().stream().anyMatch(path::startsWith))
+                        .forEach(removedImportPaths::add));
   }
 
   /** Adds those of {@code last}, and of the retained incarnations before it. */

@@ -1,33 +1,47 @@
 package io.tablelog.core.cleanup;
 
 import io.tablelog.core.engine.TableEngine;
-import io.tablelog.core.expression.Predicate;
-import io.tablelog.core.part.DamagedPartException;
-import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.file.DataFile;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Where the deleted rows that match a filter, and their earlier versions, may still be stored,
- * outside the live files.
+ * Where the values that were deleted up to a version may still be stored.
  *
- * @param sequence no object of the table holds them once erasure has passed this log object
+ * @param headSequence the last log object that was searched
+ * @param erasedSequence the last log object that erasure had passed by then
+ * @param sequence no object but a live file holds them once erasure has passed this log object
  * @param expiryTime when the retention stops protecting the versions before that object
  * @param imports the imported files that may hold them
- * @param hasUnmatchedLiveFiles whether a live file that does not match the filter may hold an
- *     earlier version of such a row behind its deletion vector
+ * @param hasLiveFiles whether a file of the head may hold them
  */
 public record DeletedValues(
-    long sequence, Instant expiryTime, RemovedImports imports, boolean hasUnmatchedLiveFiles) {
-  /** The operation of the compactions that a purge commits. */
-  public static final String PURGE_OPERATION = "compact: purge";
-
+    long headSequence,
+    long erasedSequence,
+    long sequence,
+    Instant expiryTime,
+    RemovedImports imports,
+    boolean hasLiveFiles) {
   /**
-   * The operation of a compaction that has found no dropped column in the footers of its inputs.
-   * Any other compaction of a table with dropped columns may have removed their values.
+   * The parameters of a search.
+   *
+   * @param version the last version whose deletions count
+   * @param droppedColumnCheck yields whether a file stores a column that was dropped up to {@code
+   *     version}; null if there is no such column
+   * @param previous an earlier result for {@code version}, whose removed files need no second check
    */
-  public static final String CHECKED_COMPACTION_OPERATION = "compact: no dropped column";
+  public record Query(
+      long version,
+      @Nullable Function<DataFile, CompletableFuture<Boolean>> droppedColumnCheck,
+      @Nullable DeletedValues previous) {}
+
+  /** Returns whether the values have left all committed objects. */
+  public boolean isErased() {
+    return !hasLiveFiles && sequence <= erasedSequence;
+  }
 
   /**
    * Names the imported files that the head's versions no longer list once the values are erased.
@@ -36,19 +50,10 @@ public record DeletedValues(
     return imports.describeDelay(engine, sequence);
   }
 
-  /**
-   * Searches the log that erasure has yet to pass, under the retention that {@code options} select.
-   */
+  /** Searches the log and the head, under the retention that {@code options} select. */
   public static CompletableFuture<DeletedValues> findValues(
-      TableEngine engine, CleanupOptions options, Predicate filter) {
+      TableEngine engine, CleanupOptions options, Query query) {
     return BacklogReader.openReader(engine, options)
-        .thenCompose(
-            reader ->
-                Futures.recoverFailure(
-                    new DeletedValueSearch(reader, filter).findValues(),
-                    DamagedPartException.class,
-                    // A concurrent redaction deletes staged lists, and a lost one may have named
-                    // any file.
-                    damage -> new DeletedValueSearch(reader, filter).assumeAllValues()));
+        .thenCompose(reader -> new DeletedValueSearch(reader, query).findValues());
   }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
  * The erasure that a table still owes for removed files and recorded predicates. It does not cover
  * the deleted rows of live files, which wait for a compaction.
  *
+ * @param version the head's version
  * @param erasableSequence the newest log object that made any values unnecessary
  * @param erasedSequence the values that became unnecessary up to this log object are in no object
  * @param oldestDeadline when the oldest remaining ones must be gone. It assumes that their file was
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
  * @param retention how long the table keeps a superseded version
  */
 public record ErasureBacklog(
+    long version,
     long erasableSequence,
     long erasedSequence,
     Optional<Instant> oldestDeadline,

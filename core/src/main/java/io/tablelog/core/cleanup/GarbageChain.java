@@ -12,7 +12,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 
@@ -26,32 +25,6 @@ record GarbageChain(LogReader log) {
       long firstSequence, long lastSequence, Function<LogFile, CompletableFuture<Void>> visitor) {
     return listSequences(firstSequence, lastSequence)
         .thenCompose(sequences -> visitSequences(sequences.iterator(), visitor));
-  }
-
-  /**
-   * Passes the chain's objects from {@code lastSequence} down, until {@code visitor} yields false.
-   */
-  CompletableFuture<Void> visitObjectsBackwards(
-      long lastSequence, Function<LogFile, CompletableFuture<Boolean>> visitor) {
-    AtomicLong position = new AtomicLong(lastSequence);
-    Queue<CompletableFuture<LogFile>> reads = new ArrayDeque<>();
-    return Futures.repeatStep(
-        () -> {
-          if (!reads.isEmpty()) {
-            return reads.remove().thenCompose(visitor);
-          }
-          return position.get() < 1
-              ? completedFuture(false)
-              : log.readFile(position.get())
-                  .thenApply(
-                      file -> {
-                        for (long link : file.body().getGarbageSequencesList()) {
-                          reads.add(log.readFile(link));
-                          position.set(link - 1);
-                        }
-                        return !reads.isEmpty();
-                      });
-        });
   }
 
   private CompletableFuture<Void> visitSequences(

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -100,29 +101,30 @@ public final class MaintenanceWorker implements AutoCloseable {
   }
 
   /**
-   * Erases deleted rows now: rewrites the files that have any and may match {@code filter}, and
-   * erases all that the retention allows. It rewrites all files with deleted rows if another one
-   * may hold an earlier version of a matching row. It waits for a retention of up to a minute. The
-   * table may have been dropped, or have turned maintenance off.
+   * Erases everything that has been deleted so far: rewrites the files that have deleted rows or
+   * dropped columns, and erases all that the retention allows. It waits for a retention of up to a
+   * minute. The table may have been dropped, or have turned maintenance off.
    *
+   * @param priorityFilter selects the files that are rewritten first
    * @param options selects the retention, as for {@link Catalog#cleanupTable}
    */
-  public PurgeResult purgeTable(String name, Predicate filter, CleanupOptions options)
+  public PurgeResult purgeTable(String name, Predicate priorityFilter, CleanupOptions options)
       throws InterruptedException {
-    CompactionOptions rewrite = CompactionOptions.DEFAULT.withScope(CompactionScope.DELETED_ROWS);
-    return new PurgeJob(
-            catalog,
-            name,
-            options,
-            filter,
-            (table, selection) ->
-                new Compactor(
-                    table,
-                    fileStores,
-                    rewrite.withFilter(selection),
-                    copier,
-                    ProgressListener.NONE))
-        .runPurge();
+    return new PurgeJob(catalog, name, OptionalLong.empty(), options, fileStores, copier)
+        .runPurge(priorityFilter);
+  }
+
+  /**
+   * Like {@link #purgeTable}, but is complete once everything that was deleted up to {@code
+   * version} is erased, whatever has been deleted since.
+   *
+   * @param version usually the {@link PurgeResult#version} of an incomplete purge
+   */
+  public PurgeResult resumePurge(
+      String name, long version, Predicate priorityFilter, CleanupOptions options)
+      throws InterruptedException {
+    return new PurgeJob(catalog, name, OptionalLong.of(version), options, fileStores, copier)
+        .runPurge(priorityFilter);
   }
 
   /** Maintains the tables in the background until {@link #close}. Failed work is repeated. */

@@ -4,32 +4,37 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Streams;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.CommitOutcomeUnknownException;
-import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.LeaseClosedException;
-import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableDroppedException;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.client.TableUnavailableException;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.DeletedValues;
-import io.tablelog.core.cleanup.DroppedColumns;
 import io.tablelog.core.cleanup.ErasureBacklog;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.state.ExportKeys;
+import io.tablelog.jobs.ProgressListener;
+import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionResult;
+import io.tablelog.jobs.compaction.CompactionScope;
 import io.tablelog.jobs.compaction.Compactor;
+import io.tablelog.jobs.compaction.DroppedColumnSearch;
+import io.tablelog.jobs.compaction.IncompleteCompactionException;
+import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
-import java.util.function.BiFunction;
+import java.util.OptionalLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,76 +54,78 @@ final class PurgeJob {
    */
   private static final int MIN_ROUND_COUNT = 2;
 
-  /** A round is repeated if a restore has undone its rewrite. */
+  /** A round is repeated if a restore or a late commit has added deleted values again. */
   private static final int MAX_ROUND_COUNT = 5;
 
   private static final int MAX_REWRITE_ATTEMPT_COUNT = 4;
 
-  /** The head before a rewrite. */
-  private record RewriteStart(Table table, long version) {}
-
   private final Catalog catalog;
   private final String name;
   private final CleanupOptions options;
-  private final Predicate filter;
-  private final BiFunction<Table, Predicate, Compactor> createCompactor;
+  private final FileStores fileStores;
+  private final Compactor.GroupCopier copier;
   private final Instant startTime;
-  private final FilteredSteps steps;
+  private final Duration retention;
+  private final long version;
+  private @Nullable DeletedValues lastValues;
+  private @Nullable IncompleteCompactionException rewriteFailure;
   private long rewrittenFileCount;
   private long deletedObjectCount;
   private long busyPartitionCount;
 
-  /** Null if the last rewrite found no table. */
-  private @Nullable RewriteStart rewriteStart;
-
+  /**
+   * @param requestedVersion the last version whose deletions are erased; by default the head's
+   */
   PurgeJob(
       Catalog catalog,
       String name,
+      OptionalLong requestedVersion,
       CleanupOptions options,
-      Predicate filter,
-      BiFunction<Table, Predicate, Compactor> createCompactor) {
+      FileStores fileStores,
+      Compactor.GroupCopier copier) {
     checkArgument(!options.dryRun(), "A purge cannot be a dry run");
     this.catalog = catalog;
     this.name = name;
-    this.filter = filter;
     this.options = options.withFullSweep(true).withErasesNow(true);
-    this.createCompactor = createCompactor;
+    this.fileStores = fileStores;
+    this.copier = copier;
     this.startTime = catalog.getClock().instant();
-    this.steps = new FilteredSteps(catalog, name, filter);
-  }
-
-  PurgeResult runPurge() throws InterruptedException {
     // This also rejects a retention below the table's, before any file is rewritten.
-    Duration retention = readBacklog().retention();
-    rewriteFiles(filter);
-    DeletedValues values = findDeletedValues();
-    Predicate selection = filter;
-    if (values.hasUnmatchedLiveFiles()) {
-      selection = Predicates.alwaysTrue();
-      rewriteFiles(selection);
-      values = findDeletedValues();
-    } else if (!values.imports().locations().isEmpty() && !filter.equals(Predicates.alwaysTrue())) {
-      Predicate affected = matchAffectedPartitions();
-      if (!affected.equals(Predicates.alwaysFalse())) {
-        selection = Predicates.or(filter, affected);
-        rewriteFiles(selection);
-        values = findDeletedValues();
-      }
-    }
-    return retention.compareTo(MAX_AWAITED_RETENTION) > 0
-        ? eraseExpiredValues(values, retention)
-        : eraseAfterRetention(values, selection, retention);
+    ErasureBacklog backlog = readBacklog();
+    this.retention = backlog.retention();
+    this.version = requestedVersion.orElse(backlog.version());
+    checkArgument(
+        requestedVersion.isEmpty() || (version >= 1 && version <= backlog.version()),
+        "version=%s is not between 1 and the head version %s of table %s",
+        version,
+        backlog.version(),
+        name);
   }
 
-  private PurgeResult eraseExpiredValues(DeletedValues initialValues, Duration retention) {
-    DeletedValues values = initialValues;
-    boolean isErased = eraseThrough(values.sequence());
-    if (hasRestoredValues()) {
-      // The inputs of this rewrite are retained from now on.
-      rewriteRestoredFiles();
-      values = findDeletedValues();
-      isErased = false;
+  /** Runs the purge, and rewrites the files that may match {@code priorityFilter} first. */
+  PurgeResult runPurge(Predicate priorityFilter) throws InterruptedException {
+    var unused =
+        applyToTable(
+            table -> priorityFilter.bindToSchema(table.getSnapshot().getDefinition().getSchema()));
+    rewriteLiveFiles(findDeletedValues(), priorityFilter);
+    PurgeResult result =
+        retention.compareTo(MAX_AWAITED_RETENTION) > 0
+            ? eraseExpiredValues()
+            : eraseAfterRetention();
+    if (rewriteFailure != null && !result.complete()) {
+      throw rewriteFailure;
     }
+    return result;
+  }
+
+  private PurgeResult eraseExpiredValues() {
+    runCleanup();
+    // A restore can add the inputs of the rewrite again until erasure has passed them.
+    DeletedValues values = findDeletedValues();
+    if (!isRewriteBlocked()) {
+      values = rewriteLiveFiles(values, Predicates.alwaysTrue());
+    }
+    boolean isErased = values.isErased();
     // A checkpoint or a pin can keep values beyond the expiry of their versions.
     Instant expiryTime =
         values.expiryTime().isAfter(startTime)
@@ -130,76 +137,74 @@ final class PurgeJob {
         isErased || hasDelay(ErasureDelay.Cause.DROPPED_TABLE) ? null : expiryTime);
   }
 
-  private PurgeResult eraseAfterRetention(
-      DeletedValues values, Predicate selection, Duration retention) throws InterruptedException {
+  private PurgeResult eraseAfterRetention() throws InterruptedException {
     for (int round = 1; ; round++) {
       long sequence = readBacklog().erasableSequence();
       Thread.sleep(retention.toMillis());
-      boolean isErased = awaitErasure(sequence);
-      boolean isRestored = isErased && hasRestoredValues();
-      boolean isComplete = isErased && round >= MIN_ROUND_COUNT && !isRestored;
-      if (isComplete || !isErased || round == MAX_ROUND_COUNT) {
+      boolean hasAdvanced = awaitErasure(sequence);
+      DeletedValues values = findDeletedValues();
+      boolean isComplete = hasAdvanced && round >= MIN_ROUND_COUNT && values.isErased();
+      if (isComplete
+          || !hasAdvanced
+          || round == MAX_ROUND_COUNT
+          || (round >= MIN_ROUND_COUNT && values.hasLiveFiles() && isRewriteBlocked())) {
         return createResult(values, isComplete, /* retainedUntil= */ null);
       }
-      if (isRestored) {
-        rewriteRestoredFiles();
-      } else {
-        rewriteFiles(selection);
-      }
+      rewriteLiveFiles(values, Predicates.alwaysTrue());
     }
   }
 
-  /** A restored file may hold an earlier version of a selected row without matching the filter. */
-  private void rewriteRestoredFiles() {
-    rewriteFiles(Predicates.alwaysTrue());
-  }
-
-  /**
-   * Returns whether a restore since the start of the last rewrite may have added a file with
-   * deleted rows or a dropped column. No restore can add one of that rewrite's inputs once erasure
-   * has passed it.
-   */
-  private boolean hasRestoredValues() {
-    RewriteStart start = rewriteStart;
-    if (start == null) {
-      return false;
-    }
-    try {
-      Snapshot head = start.table().getSnapshot();
-      return Streams.stream(start.table().readHistory(start.version(), head.getVersion()))
-          .filter(entry -> entry.kind() == HistoryEntry.Kind.RESTORE)
-          .anyMatch(
-              restore ->
-                  DroppedColumns.mayExistIn(head.getDefinition())
-                      || addsDeletedRows(start.table(), restore.version()));
-    } catch (TableNotFoundException | TableDroppedException dropped) {
-      // The drop hides the history, and the dropped files are retained.
-      return true;
-    }
-  }
-
-  private static boolean addsDeletedRows(Table table, long version) {
-    return Streams.stream(table.readChanges(version - 1, version, Predicates.alwaysTrue()))
-        .flatMap(change -> change.addedFiles().stream())
-        .anyMatch(file -> file.getDeletedRowCount() > 0);
-  }
-
-  private Predicate matchAffectedPartitions() {
-    try {
-      return SharedVectors.matchAffectedPartitions(catalog.loadTable(name));
-    } catch (TableNotFoundException | TableDroppedException dropped) {
-      return Predicates.alwaysFalse();
-    }
+  private boolean isRewriteBlocked() {
+    return busyPartitionCount > 0 || rewriteFailure != null;
   }
 
   private DeletedValues findDeletedValues() {
-    return steps.runStep(filter, selection -> catalog.findDeletedValues(name, options, selection));
+    DroppedColumnSearch search =
+        applyToTable(
+                table ->
+                    DroppedColumnSearch.loadDrops(table, table.getSnapshot(), version, fileStores))
+            .filter(found -> !found.drops().isEmpty())
+            .orElse(null);
+    DeletedValues.Query query =
+        new DeletedValues.Query(
+            version,
+            search == null
+                ? null
+                : file ->
+                    search
+                        .findOldestDrop(file)
+                        .handle((drop, failure) -> failure != null || drop.isPresent()),
+            lastValues);
+    lastValues = catalog.findDeletedValues(name, options, query);
+    return lastValues;
   }
 
-  private void rewriteFiles(Predicate selection) {
+  /** Rewrites files if any may hold {@code values}, and returns where those are afterwards. */
+  @CanIgnoreReturnValue
+  private DeletedValues rewriteLiveFiles(DeletedValues values, Predicate priorityFilter) {
+    if (!values.hasLiveFiles()) {
+      return values;
+    }
+    if (!priorityFilter.equals(Predicates.alwaysTrue())) {
+      try {
+        rewriteFiles(priorityFilter);
+      } catch (IllegalArgumentException ignored) {
+        // A column of the filter has been altered. The next rewrite includes these files.
+      }
+    }
+    rewriteFiles(Predicates.alwaysTrue());
+    return findDeletedValues();
+  }
+
+  private void rewriteFiles(Predicate filter) {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        busyPartitionCount = steps.runStep(selection, this::runCompactor);
+        applyToTable(table -> runCompactor(table, filter))
+            .ifPresent(
+                result -> {
+                  rewrittenFileCount += result.removed().fileCount();
+                  busyPartitionCount = result.deferredPartitionCount();
+                });
         return;
       } catch (TableUnavailableException
           | CommitOutcomeUnknownException
@@ -214,19 +219,29 @@ final class PurgeJob {
     }
   }
 
-  /** Returns the number of partitions that other jobs kept from being rewritten. */
-  private long runCompactor(Predicate selection) {
+  private CompactionResult runCompactor(Table table, Predicate filter) {
+    CompactionOptions rewrite =
+        CompactionOptions.DEFAULT.withScope(CompactionScope.DELETED_ROWS).withFilter(filter);
+    rewriteFailure = null;
     try {
-      Table table = catalog.loadTable(name);
-      rewriteStart = new RewriteStart(table, table.getSnapshot().getVersion());
-      CompactionResult result =
-          createCompactor.apply(table, selection).runPass(Compactor.DEFAULT_BUSY_TIMEOUT);
-      rewrittenFileCount += result.removed().fileCount();
-      return result.deferredPartitionCount();
+      return new Compactor(table, fileStores, rewrite, copier, ProgressListener.NONE)
+          .runPass(Compactor.DEFAULT_BUSY_TIMEOUT);
+    } catch (IncompleteCompactionException failure) {
+      // An unreadable file must not keep the values of the others from being erased.
+      rewriteFailure = failure;
+      return failure.getResult();
+    }
+  }
+
+  /**
+   * Returns empty without a table. Cleanup erases a dropped one, and rejects a name that never was
+   * one.
+   */
+  private <T> Optional<T> applyToTable(Function<Table, T> function) {
+    try {
+      return Optional.of(function.apply(catalog.loadTable(name)));
     } catch (TableNotFoundException | TableDroppedException dropped) {
-      // Cleanup erases a dropped table, and rejects a name that never was one.
-      rewriteStart = null;
-      return 0;
+      return Optional.empty();
     }
   }
 
@@ -244,8 +259,12 @@ final class PurgeJob {
 
   /** Runs one cleanup pass, and returns whether erasure has passed log object {@code sequence}. */
   private boolean eraseThrough(long sequence) {
-    deletedObjectCount += catalog.cleanupTable(name, options).countDeletedObjects();
+    runCleanup();
     return readBacklog().erasedSequence() >= sequence;
+  }
+
+  private void runCleanup() {
+    deletedObjectCount += catalog.cleanupTable(name, options).countDeletedObjects();
   }
 
   private boolean hasDelay(ErasureDelay.Cause cause) {
@@ -260,10 +279,11 @@ final class PurgeJob {
       DeletedValues values, boolean isErased, @Nullable Instant retainedUntil) {
     Optional<ErasureDelay> standaloneExport = findStandaloneExport();
     return new PurgeResult(
-        isErased && busyPartitionCount == 0 && standaloneExport.isEmpty(),
+        isErased && standaloneExport.isEmpty(),
+        version,
         rewrittenFileCount,
         deletedObjectCount,
-        busyPartitionCount,
+        values.hasLiveFiles() ? busyPartitionCount : 0,
         retainedUntil,
         Streams.concat(
                 readBacklog().delays().stream(),

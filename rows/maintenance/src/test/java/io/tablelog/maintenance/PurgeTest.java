@@ -9,14 +9,15 @@ import com.google.common.reflect.Reflection;
 import io.tablelog.client.Append;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Change;
+import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.cleanup.CleanupOptions;
-import io.tablelog.core.cleanup.DeletedValues;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.data.input.RowSource;
@@ -25,7 +26,6 @@ import io.tablelog.jobs.compaction.CompactionScope;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
-import io.tablelog.testing.KnownBugs;
 import io.tablelog.testing.ObjectText;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,6 +39,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -112,7 +113,7 @@ class PurgeTest extends WarehouseTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "DROP_COLUMN")
+  @EnumSource
   void dailyMaintenanceLeavesNoValueAfter30Days(Removal removal) {
     plantAndRemoveValue(removal);
 
@@ -129,7 +130,7 @@ class PurgeTest extends WarehouseTest {
   @Test
   void isCompleteDespiteLaterChangesOfOtherRows() throws InterruptedException {
     plantAndRemoveValue(Removal.DELETE);
-    assertThat(purgeUsers(HAS_SECRET, CleanupOptions.DEFAULT).complete()).isFalse();
+    long version = startPurge(HAS_SECRET);
     clockOffset = Duration.ofDays(6);
     engine
         .appendRows(users, RowSource.ofRows(List.of(List.of(100, "user", "north"))))
@@ -140,8 +141,7 @@ class PurgeTest extends WarehouseTest {
 
     clockOffset = Duration.ofDays(8);
 
-    assertThat(purgeUsers(HAS_SECRET, CleanupOptions.DEFAULT).complete()).isTrue();
-    assertThat(listKeysWithSecret()).isEmpty();
+    assertCompleteWithoutRewrite(version);
   }
 
   @ParameterizedTest
@@ -152,8 +152,7 @@ class PurgeTest extends WarehouseTest {
     compactFiles(Predicates.equal("status", "blocked"));
     closeAndDeleteUser();
     if (isRedacted) {
-      assertThat(purgeUsers(Predicates.equal("id", -1), NO_RETENTION).rewrittenFileCount())
-          .isZero();
+      expireAndRedactLog();
       assertThat(listKeysWithSecret()).anyMatch(key -> key.endsWith(".parquet"));
     }
 
@@ -197,49 +196,155 @@ class PurgeTest extends WarehouseTest {
   }
 
   @Test
-  void rewritesNoFileForAnUpdateOfOtherRows() throws Exception {
+  void rewritesNoFileForAnUpdateAfterItsVersion() throws Exception {
     appendActiveUsers();
+    long version = users.getSnapshot().getVersion();
+    appendUser(1000);
     updateStatus(1, "blocked");
 
-    PurgeResult result = purgeUsers(IS_CLOSED, CleanupOptions.DEFAULT);
+    PurgeResult result = resumePurge(version);
 
     assertThat(result.complete()).isTrue();
     assertThat(result.rewrittenFileCount()).isZero();
   }
 
   @Test
-  void rewritesNoFileForARedactedDeleteOfOtherRows() throws Exception {
-    appendActiveUsers();
-    closeAndDeleteUser();
-    compactAllFiles();
+  void rewritesNoFileForARedactedDeleteAfterItsVersion() throws Exception {
+    long version = startPurgeOfClosedUser(/* isPartitioned= */ false);
     engine.deleteRows(users, "id = 1").commitWithoutBatchId();
-    assertThat(purgeUsers(IS_CLOSED, NO_RETENTION).rewrittenFileCount()).isZero();
+    expireAndRedactLog();
 
-    PurgeResult result = purgeUsers(IS_CLOSED, CleanupOptions.DEFAULT);
+    assertCompleteWithoutRewrite(version);
+  }
 
-    assertThat(result.complete()).isTrue();
-    assertThat(result.rewrittenFileCount()).isZero();
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void findsAnEarlierDeletionInAVectorThatGrewAfterItsVersion(
+      boolean isRestored, boolean isRedacted) throws Exception {
+    plantAndRemoveValue(Removal.DELETE_BY_ID);
+    long version = users.getSnapshot().getVersion();
+    if (isRestored) {
+      compactAllFiles();
+      users.restoreVersion(version);
+    }
+    engine.deleteRows(users, "id = 1").commitWithoutBatchId();
+    if (isRedacted) {
+      expireAndRedactLog();
+    }
+
+    PurgeResult result = resumePurge(version);
+
+    assertThat(result.complete()).isFalse();
+    assertThat(result.rewrittenFileCount()).isEqualTo(1);
+    clockOffset = clockOffset.plusDays(8);
+    assertCompleteWithoutRewrite(version);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void completesOnlyWithoutTheValueBesideRandomChanges(int seed) throws Exception {
+    SplittableRandom random = new SplittableRandom(seed);
+    appendActiveUsers(random.nextBoolean() ? new String[] {"status"} : new String[0]);
+    closeAndDeleteUser();
+    long version = users.getSnapshot().getVersion();
+
+    for (int day = 1; day <= 60; day++) {
+      clockOffset = Duration.ofDays(day);
+      Snapshot head = users.getSnapshot();
+      switch (random.nextInt(day <= 10 ? 5 : 4)) {
+        case 0 -> updateStatus(day, "blocked");
+        case 1 ->
+            mergeUsers(List.of(day, "changed", "closed"), List.of(1000 + day, "user", "active"));
+        case 2 -> compactAllFiles();
+        case 3 -> catalog.cleanupTable("users", CleanupOptions.DEFAULT.withErasesNow(true));
+        default ->
+            users.restoreVersion(
+                random.nextLong(
+                    Math.max(version, head.getOldestRetainedVersion()), head.getVersion() + 1));
+      }
+      engine.deleteRows(users, "id = " + (100 + day)).commitWithoutBatchId();
+      if (day % 3 == 0 && resumePurge(version).complete()) {
+        assertThat(listKeysWithSecret()).isEmpty();
+        return;
+      }
+    }
+    throw new AssertionError(
+        "The purge of version=%d is incomplete after 60 days".formatted(version));
+  }
+
+  @Test
+  void rewritesTheFilesOfItsFilterFirst() throws Exception {
+    appendFiles(0, 1, 20);
+    appendFiles(1, 1, 20);
+    deleteRow(0);
+    deleteRow(20);
+
+    try (MaintenanceWorker worker = new MaintenanceWorker(catalog, WorkerSettings.DEFAULT)) {
+      long version =
+          worker.purgeTable("t", Predicates.equal("part", 1), CleanupOptions.DEFAULT).version();
+
+      assertThat(table.readChanges(version, version + 2, Predicates.alwaysTrue()))
+          .extracting(Change::addedFiles)
+          .containsExactly(listFiles(1), listFiles(0));
+    }
+  }
+
+  @Test
+  void dailyMaintenanceErasesALateFileByTheDeadlineOfItsOldestDrop() {
+    catalog = openCatalog(Catalog.builder().setObjectStore(store), clock);
+    commitFileAfterItsColumnIsDropped();
+    reopenCatalog();
+
+    try (MaintenanceWorker worker = new MaintenanceWorker(catalog, WorkerSettings.DEFAULT)) {
+      for (int day = 1; day <= 30; day++) {
+        clockOffset = Duration.ofDays(day);
+        if (day == 12) {
+          assertThat(listKeysWithSecret()).isNotEmpty();
+          users.alterTable(
+              SchemaChange.addColumn("age", PrimitiveType.INT), SchemaChange.dropColumn("id"));
+        }
+        worker.runOnce();
+      }
+    }
+
+    assertThat(listKeysWithSecret()).isEmpty();
+    assertThat(users.getSnapshot().getRowCount()).isEqualTo(1);
+  }
+
+  @Test
+  void maintenanceRewritesNoFileThatLacksTheDroppedColumn() {
+    appendActiveUsers();
+    users.alterTable(SchemaChange.addColumn("age", PrimitiveType.INT));
+    users.alterTable(SchemaChange.dropColumn("age"));
+    long version = users.getSnapshot().getVersion();
+    clockOffset = Duration.ofDays(30);
+
+    try (MaintenanceWorker worker = new MaintenanceWorker(catalog, WorkerSettings.DEFAULT)) {
+      worker.runOnce();
+    }
+
+    assertThat(users.getSnapshot().getVersion()).isEqualTo(version);
   }
 
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void completesBesideRedactedUpdatesOfOtherRows(boolean isPartitioned, boolean isUpdatedAgain)
       throws Exception {
-    startPurgeOfClosedUser(isPartitioned);
+    long version = startPurgeOfClosedUser(isPartitioned);
     updateStatus(1, "blocked");
     expireAndRedactLog();
     if (isUpdatedAgain) {
       updateStatus(1, "active");
     }
 
-    assertCompleteWithoutRewrite();
+    assertCompleteWithoutRewrite(version);
   }
 
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void completesBesideAMergeThatInsertsMatchingRows(boolean isPartitioned, boolean isRedacted)
       throws Exception {
-    startPurgeOfClosedUser(isPartitioned);
+    long version = startPurgeOfClosedUser(isPartitioned);
     mergeUsers(List.of(1, "changed", "active"), List.of(1000, "user", "closed"));
     if (isRedacted) {
       expireAndRedactLog();
@@ -247,22 +352,17 @@ class PurgeTest extends WarehouseTest {
       clockOffset = Duration.ofDays(8);
     }
 
-    assertCompleteWithoutRewrite();
+    assertCompleteWithoutRewrite(version);
   }
 
   @Test
   void completesBesideTwoRedactedUpdatesOfOneOtherRow() throws Exception {
-    startPurgeOfClosedUser(/* isPartitioned= */ true);
+    long version = startPurgeOfClosedUser(/* isPartitioned= */ true);
     updateStatus(1, "blocked");
     updateStatus(1, "active");
     expireAndRedactLog();
 
-    PurgeResult result = purgeUsers(IS_CLOSED, CleanupOptions.DEFAULT);
-
-    assertThat(listKeysWithSecret()).isEmpty();
-    KnownBugs.expectFailure(
-        "cleanup-purge-where-incomplete-after-repeated-updates",
-        () -> assertThat(result.complete()).isTrue());
+    assertCompleteWithoutRewrite(version);
   }
 
   @ParameterizedTest
@@ -312,10 +412,6 @@ class PurgeTest extends WarehouseTest {
 
     assertThat(purgeUsers(IS_CLOSED, NO_RETENTION).complete()).isTrue();
 
-    var keys = listKeysWithSecret();
-    KnownBugs.expectFailure(
-        "cleanup-purge-where-keeps-earlier-row-version", () -> assertThat(keys).isEmpty());
-    assertThat(purgeUsers(Predicates.alwaysTrue(), NO_RETENTION).complete()).isTrue();
     assertThat(listKeysWithSecret()).isEmpty();
   }
 
@@ -642,7 +738,7 @@ class PurgeTest extends WarehouseTest {
     runAfterCreation(
         (key, bytes) ->
             key.startsWith("users/log/")
-                && ObjectText.decodeObject(bytes).contains(DeletedValues.PURGE_OPERATION),
+                && ObjectText.decodeObject(bytes).contains("compact: purge"),
         action);
   }
 
@@ -676,15 +772,34 @@ class PurgeTest extends WarehouseTest {
     return source.getObjectStore().getObject(file.getPhysicalPath()).join().orElseThrow().bytes();
   }
 
-  private void startPurgeOfClosedUser(boolean isPartitioned) throws InterruptedException {
+  private long startPurgeOfClosedUser(boolean isPartitioned) throws InterruptedException {
     appendActiveUsers(isPartitioned ? new String[] {"status"} : new String[0]);
     mergeUsers(List.of(0, SECRET, "closed"), List.of(999, "user", "closed"));
     engine.deleteRows(users, "id = 0").commitWithoutBatchId();
-    assertThat(purgeUsers(IS_CLOSED, CleanupOptions.DEFAULT).complete()).isFalse();
+    return startPurge(IS_CLOSED);
   }
 
-  private void assertCompleteWithoutRewrite() throws InterruptedException {
-    PurgeResult result = purgeUsers(IS_CLOSED, CleanupOptions.DEFAULT);
+  /** Runs a purge that the retention keeps from completing, and returns its version. */
+  private long startPurge(Predicate filter) throws InterruptedException {
+    PurgeResult result = purgeUsers(filter, CleanupOptions.DEFAULT);
+    assertThat(result.complete()).isFalse();
+    return result.version();
+  }
+
+  private PurgeResult resumePurge(long version) throws InterruptedException {
+    try (MaintenanceWorker worker = new MaintenanceWorker(catalog, WorkerSettings.DEFAULT)) {
+      return worker.resumePurge("users", version, Predicates.alwaysTrue(), CleanupOptions.DEFAULT);
+    }
+  }
+
+  private void appendUser(int id) {
+    engine
+        .appendRows(users, RowSource.ofRows(List.of(List.of(id, "user", "active"))))
+        .commitWithoutBatchId();
+  }
+
+  private void assertCompleteWithoutRewrite(long version) throws InterruptedException {
+    PurgeResult result = resumePurge(version);
     assertThat(result.complete()).isTrue();
     assertThat(result.rewrittenFileCount()).isZero();
     assertThat(listKeysWithSecret()).isEmpty();

@@ -8,7 +8,7 @@ import java.util.Optional;
  *
  * @param maxSmallFileCount the small files of the partition that has most, or 0 if none has two
  * @param duePartitionCount the partitions in which a compaction or a purge is due
- * @param purgeByteCount the size of all files that have deleted rows
+ * @param purgeByteCount the size of all files that have deleted rows or dropped columns
  * @param purgeDeadline by when the first of those files must be rewritten
  */
 public record CompactionBacklog(

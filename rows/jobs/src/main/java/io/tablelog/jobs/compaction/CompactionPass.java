@@ -4,8 +4,6 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
-import io.tablelog.core.cleanup.DeletedValues;
-import io.tablelog.core.cleanup.DroppedColumns;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
@@ -62,14 +60,6 @@ final class CompactionPass {
           findLiveGroups(transaction, declareGroups(transaction, plannedGroups));
       List<FileCopy> copies =
           groups.isEmpty() ? List.of() : copier.copyReadableFiles(transaction, groups);
-      if (!operation.equals(DeletedValues.PURGE_OPERATION)
-          && DroppedColumns.mayExistIn(transaction.getDefinition())) {
-        // A purge cannot tell this from the log, and otherwise waits until the inputs expire.
-        transaction.setOperation(
-            removesDroppedColumn(transaction, copies)
-                ? DeletedValues.PURGE_OPERATION
-                : DeletedValues.CHECKED_COMPACTION_OPERATION);
-      }
       // An overwrite that was declared during the copy would fail if its files were compacted.
       LeaseClaims claims =
           LeaseClaims.readLasting(
@@ -83,13 +73,6 @@ final class CompactionPass {
       transaction.close();
       throw e;
     }
-  }
-
-  private boolean removesDroppedColumn(Transaction transaction, List<FileCopy> copies) {
-    return !new DroppedColumnSearch(
-            transaction.getDefinition(), DroppedColumns.NONE, table.getObjectStore(), fileStores)
-        .selectFiles(copies.stream().flatMap(copy -> copy.inputs().stream()).toList())
-        .isEmpty();
   }
 
   void recordCommit(CompactionCommit.Result commit) {

@@ -1,5 +1,6 @@
 package io.tablelog.jobs.compaction;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.jobs.FileGroups;
@@ -8,6 +9,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +19,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Chooses the groups of files to rewrite in a partition. Does no I/O. journal/compaction-tiers.md
- * compares the alternatives.
+ * Chooses the groups of files to rewrite in a partition. Only its schedule does I/O.
+ * journal/compaction-tiers.md compares the alternatives.
  *
  * @param options with the table's defaults
  * @param idleTimeout how long after its last write a partition's tiers are no longer expected to
@@ -50,6 +52,11 @@ record CompactionPlanner(
     if (!excludedPaths.isEmpty()) {
       remaining.removeIf(file -> excludedPaths.contains(file.getPhysicalPath()));
     }
+    Map<DataFile, Instant> deadlines = purgeSchedule.findDeadlines(files, now);
+    Map<DataFile, Instant> purgeTimes = new HashMap<>();
+    deadlines.forEach(
+        (file, deadline) -> purgeTimes.put(file, purgeSchedule.computeDueTime(file, deadline)));
+    Set<DataFile> dueFiles = Maps.filterValues(purgeTimes, this::isPurgeDue).keySet();
     Instant idleTime = lastWriteTime.plus(idleTimeout);
     // A group is abandoned if statements replace enough of its files, so maintenance keeps those
     // whose purge is due apart from the others.
@@ -57,20 +64,24 @@ record CompactionPlanner(
         switch (options.scope()) {
           case DUE ->
               planCompactions(
-                  Sets.filter(remaining, file -> !isPurgeDue(file)), !idleTime.isAfter(now));
+                  Sets.filter(remaining, file -> !dueFiles.contains(file)), !idleTime.isAfter(now));
           case SMALL_FILES -> planCompactions(remaining, true);
           case DUE_PURGES, DELETED_ROWS -> List.of();
           case ALL -> createGroups(packFiles(remaining));
         };
     compactions.forEach(group -> group.files().forEach(remaining::remove));
-    List<FileGroup> purges = planPurges(remaining);
+    List<FileGroup> purges =
+        createGroups(
+            packFiles(
+                remaining.stream()
+                    .filter(dueFiles::contains)
+                    .sorted(Comparator.comparing(file -> deadlines.getOrDefault(file, Instant.MAX)))
+                    .toList()));
 
     int smallFileCount = (int) files.stream().filter(this::isSmall).count();
-    List<DataFile> unpurged = files.stream().filter(file -> file.getDeletedRowCount() > 0).toList();
     Stream<Instant> dueTimes =
         Stream.concat(
-            unpurged.stream().map(file -> purgeSchedule.computeDueTime(file, now)),
-            Stream.of(smallFileCount > 1 ? idleTime : Instant.MAX));
+            purgeTimes.values().stream(), Stream.of(smallFileCount > 1 ? idleTime : Instant.MAX));
     return new PartitionPlan(
         compactions,
         purges,
@@ -79,8 +90,8 @@ record CompactionPlanner(
             compactions.stream().mapToDouble(FileGroup::computePriority).max().orElse(0),
             compactions.stream().mapToLong(FileGroup::computeCost).sum(),
             purges.stream().mapToLong(FileGroup::computeCost).sum(),
-            FileGroups.sumByteCounts(unpurged),
-            findEarliest(unpurged.stream().map(file -> purgeSchedule.computeDeadline(file, now))),
+            FileGroups.sumByteCounts(List.copyOf(deadlines.keySet())),
+            findEarliest(deadlines.values().stream()),
             lastWriteTime,
             findEarliest(dueTimes.filter(now::isBefore))));
   }
@@ -98,17 +109,6 @@ record CompactionPlanner(
     runs.forEach(run -> run.forEach(sparse::remove));
     runs.addAll(packFiles(sparse));
     return createGroups(runs);
-  }
-
-  private List<FileGroup> planPurges(Set<DataFile> files) {
-    Set<DataFile> withDroppedColumns =
-        Set.copyOf(purgeSchedule.droppedColumnFilter().apply(List.copyOf(files)));
-    return createGroups(
-        packFiles(
-            files.stream()
-                .filter(file -> isPurgeDue(file) || withDroppedColumns.contains(file))
-                .sorted(Comparator.comparing(file -> purgeSchedule.computeDeadline(file, now)))
-                .toList()));
   }
 
   /**
@@ -208,10 +208,8 @@ record CompactionPlanner(
         && (isIdle || !isSmall(file) || file.getByteCount() > TINY_BYTE_COUNT);
   }
 
-  private boolean isPurgeDue(DataFile file) {
-    return options.scope() == CompactionScope.DELETED_ROWS
-        ? file.getDeletedRowCount() > 0
-        : !purgeSchedule.computeDueTime(file, now).isAfter(now);
+  private boolean isPurgeDue(Instant dueTime) {
+    return options.scope() == CompactionScope.DELETED_ROWS || !dueTime.isAfter(now);
   }
 
   private static Instant findEarliest(Stream<Instant> times) {

@@ -11,7 +11,7 @@ public enum CompactionScope {
   SMALL_FILES,
   /** The files whose purge is due for the erasure deadline, and no other. */
   DUE_PURGES,
-  /** Every file that has a deleted row or may store a dropped column, and no other. */
+  /** Every file that has a deleted row or stores a dropped column, and no other. */
   DELETED_ROWS,
   /** Every file. */
   ALL

@@ -12,7 +12,6 @@ import io.tablelog.client.Table;
 import io.tablelog.client.TableUnavailableException;
 import io.tablelog.client.Transaction;
 import io.tablelog.client.VersionUnavailableException;
-import io.tablelog.core.cleanup.DeletedValues;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Schema;
@@ -54,6 +53,12 @@ public final class Compactor {
 
   private static final Duration UNREADABLE_RETRY_DELAY = Duration.ofMinutes(10);
 
+  /**
+   * Keeps the search for dropped columns in a large table from delaying a step by more than
+   * seconds.
+   */
+  private static final int FOOTERS_PER_STEP = 4096;
+
   private final Table table;
   private final FileStores fileStores;
   private final GroupCopier copier;
@@ -65,6 +70,8 @@ public final class Compactor {
   private Function<Schema, Predicate> filterFactory;
   private Duration interval = DEFAULT_INTERVAL;
   private @Nullable CompactionPass lastPass;
+  private @Nullable DroppedColumnTracker droppedColumns;
+  private long definitionVersion;
   private boolean hasEarlierCommit;
 
   /**
@@ -128,14 +135,14 @@ public final class Compactor {
    * @throws IncompleteCompactionException if some files cannot be read; the others are committed
    */
   public CompactionResult runPass(Duration busyTimeout) {
-    Head head = readHead(Instant.MAX);
+    Head head = readHead(Instant.MAX, Integer.MAX_VALUE);
     CompactionPass pass = beginPass(head);
     compactPartitions(pass, head, tracker.getDueSummaries());
     Stopwatch stopwatch = Stopwatch.createStarted();
     while (pass.getResult().deferredPartitionCount() > 0
         && stopwatch.elapsed().compareTo(busyTimeout) < 0) {
       Delays.sleepAfterContention();
-      head = readHead(Instant.MIN);
+      head = readHead(Instant.MIN, Integer.MAX_VALUE);
       compactPartitions(
           pass,
           head,
@@ -157,7 +164,8 @@ public final class Compactor {
    *     ten minutes
    */
   public CompactionResult runStep() {
-    Head head = readHead(table.getClock().instant().minus(UNREADABLE_RETRY_DELAY));
+    Head head =
+        readHead(table.getClock().instant().minus(UNREADABLE_RETRY_DELAY), FOOTERS_PER_STEP);
     CompactionPass pass = beginPass(head);
     steps.runStep(pass, head.snapshot(), head.planner());
     return pass.finishPass();
@@ -200,7 +208,7 @@ public final class Compactor {
 
   /** Returns the work that the table's head has, including any that other compactors are doing. */
   public CompactionBacklog readBacklog() {
-    var unused = readHead(Instant.MIN);
+    var unused = readHead(Instant.MIN, FOOTERS_PER_STEP);
     return getBacklog();
   }
 
@@ -222,16 +230,16 @@ public final class Compactor {
   }
 
   /** Updates the tracker. Files that failed at or before {@code retryTime} are planned again. */
-  private Head readHead(Instant retryTime) {
+  private Head readHead(Instant retryTime, int maxFooterCount) {
     Snapshot snapshot = table.getSnapshot();
     TableDefinition definition = snapshot.getDefinition();
-    PurgeSchedule schedule = PurgeSchedule.loadSchedule(table.getObjectStore(), definition);
     CompactionPlanner planner =
         new CompactionPlanner(
             options
                 .withDefaultsOf(definition)
                 .withFilter(filterFactory.apply(definition.getSchema())),
-            isPurge() ? schedule.withDroppedColumns(table, snapshot, fileStores) : schedule,
+            PurgeSchedule.loadSchedule(
+                table.getObjectStore(), definition, updateDroppedColumns(snapshot, maxFooterCount)),
             interval.multipliedBy(IDLE_INTERVAL_COUNT),
             table.getClock().instant());
     unreadableFiles.expireFailures(retryTime).forEach(tracker::invalidateSummary);
@@ -247,12 +255,25 @@ public final class Compactor {
             fileStores,
             new IsolatingCopier(table, copier, options, unreadableFiles),
             head.snapshot().getVersion(),
-            isPurge() ? DeletedValues.PURGE_OPERATION : "compact");
+            options.scope() == CompactionScope.DELETED_ROWS ? "compact: purge" : "compact");
     return lastPass;
   }
 
-  private boolean isPurge() {
-    return options.scope() == CompactionScope.DELETED_ROWS;
+  /** Returns null for the scopes that are not responsible for erasure. */
+  private @Nullable DroppedColumnTracker updateDroppedColumns(Snapshot head, int maxFooterCount) {
+    if (options.scope() == CompactionScope.SMALL_FILES || options.scope() == CompactionScope.ALL) {
+      return null;
+    }
+    if (droppedColumns == null || definitionVersion != head.getDefinitionVersion()) {
+      DroppedColumnSearch search =
+          DroppedColumnSearch.loadDrops(table, head, head.getVersion(), fileStores);
+      if (droppedColumns == null || !droppedColumns.hasDropsOf(search)) {
+        droppedColumns = new DroppedColumnTracker(search);
+      }
+      definitionVersion = head.getDefinitionVersion();
+    }
+    droppedColumns.allowReads(maxFooterCount).forEach(tracker::invalidateSummary);
+    return droppedColumns;
   }
 
   private void compactPartitions(CompactionPass pass, Head head, Map<Partition, Summary> due) {

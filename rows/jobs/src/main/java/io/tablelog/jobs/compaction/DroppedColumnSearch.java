@@ -1,83 +1,86 @@
 package io.tablelog.jobs.compaction;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import com.google.common.collect.Streams;
-import io.tablelog.core.cleanup.DroppedColumns;
+import io.tablelog.client.Snapshot;
+import io.tablelog.client.Table;
+import io.tablelog.core.cleanup.ColumnDrop;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.log.LogCache;
+import io.tablelog.core.log.LogReader;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.Field;
-import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.format.ParquetField;
 import io.tablelog.parquet.format.ParquetFooter;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.storage.ObjectStore;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
- * Finds the files that store a column or struct member that {@code definition} has dropped.
+ * Tells from a file's footer whether it stores a dropped column or struct member. The log cannot: a
+ * writer may commit such a file after the drop, and a nested field has no statistics.
  *
- * @param columns what the log tells, which saves reading some footers
+ * @param drops oldest first
  */
-record DroppedColumnSearch(
-    TableDefinition definition,
-    DroppedColumns columns,
-    ObjectStore tableStore,
-    FileStores fileStores) {
-  private static final int CONCURRENT_READ_COUNT = 32;
+public record DroppedColumnSearch(
+    List<ColumnDrop> drops, ObjectStore tableStore, FileStores fileStores) {
+  private static final int LOG_CACHE_BYTE_COUNT = 8 << 20;
 
-  List<DataFile> selectFiles(List<DataFile> files) {
-    if (!DroppedColumns.mayExistIn(definition)) {
-      return List.of();
-    }
-    List<Boolean> matches =
-        Transfers.runConcurrently(files, CONCURRENT_READ_COUNT, this::storesColumn);
-    return IntStream.range(0, files.size()).filter(matches::get).mapToObj(files::get).toList();
+  /**
+   * Returns the search for those drops before {@code head} that have at most {@code maxVersion}.
+   */
+  public static DroppedColumnSearch loadDrops(
+      Table table, Snapshot head, long maxVersion, FileStores fileStores) {
+    LogReader log =
+        new LogReader(table.getName(), table.getObjectStore(), new LogCache(LOG_CACHE_BYTE_COUNT));
+    List<ColumnDrop> drops =
+        Transfers.awaitResult(
+            ColumnDrop.listDrops(
+                log, head.getLogSequence(), head.getDefinitionVersion(), head.getDefinition()));
+    return new DroppedColumnSearch(
+        drops.stream().filter(drop -> drop.version() <= maxVersion).toList(),
+        table.getObjectStore(),
+        fileStores);
   }
 
-  /** A late commit and a format upgrade both add a file after the drop, so its footer decides. */
-  private CompletableFuture<Boolean> storesColumn(DataFile file) {
-    if (columns.mayBeStoredIn(file)) {
-      return completedFuture(true);
-    }
-    FileStores.StoredFile stored = fileStores.resolvePath(tableStore, file.getPhysicalPath());
-    return ParquetFooter.readObject(stored.store(), stored.key(), file.getByteCount())
+  /**
+   * Yields the oldest drop of a field that {@code file} stores. Fails if its footer is unreadable.
+   */
+  public CompletableFuture<Optional<ColumnDrop>> findOldestDrop(DataFile file) {
+    return Futures.callOperation(
+            () -> {
+              FileStores.StoredFile stored =
+                  fileStores.resolvePath(tableStore, file.getPhysicalPath());
+              return ParquetFooter.readObject(stored.store(), stored.key(), file.getByteCount());
+            })
         .thenApply(
             footer ->
-                file.hasFieldIds()
-                    ? hasDroppedId(footer)
-                    : hasUnmatchedChild(footer.getRoot(), definition.getSchema().getFields()))
-        // The rewrite reports an unreadable file, and continues with the others.
-        .exceptionally(failure -> true);
+                drops.stream()
+                    .filter(
+                        drop ->
+                            storesDroppedField(
+                                footer.getRoot(),
+                                drop.previousDefinition().getSchema().getFields(),
+                                drop,
+                                file.hasFieldIds()))
+                    .findFirst());
   }
 
-  private boolean hasDroppedId(ParquetFooter footer) {
-    Set<Integer> liveIds = definition.getSchema().getFieldsById().keySet();
-    return footer.getMetadata().getSchema().stream()
-        .mapToInt(element -> element.getField_id())
-        .anyMatch(id -> id > 0 && id <= definition.getLastFieldId() && !liveIds.contains(id));
-  }
-
-  private boolean hasUnmatchedChild(ParquetField parent, List<Field> fields) {
-    if (parent.shape() != ParquetField.Shape.STRUCT) {
-      return Streams.zip(
-              parent.children().stream(),
-              fields.stream(),
-              (child, field) -> hasUnmatchedChild(child, field.type().getChildren()))
-          .anyMatch(Boolean::booleanValue);
+  private static boolean storesDroppedField(
+      ParquetField parent, List<Field> fields, ColumnDrop drop, boolean hasFieldIds) {
+    for (int index = 0; index < fields.size(); index++) {
+      Field field = fields.get(index);
+      Optional<ParquetField> child =
+          parent.shape() == ParquetField.Shape.STRUCT
+              ? parent.findChild(field, drop.previousDefinition(), hasFieldIds)
+              : parent.children().stream().skip(index).findFirst();
+      if (child.isPresent()
+          && (drop.fieldIds().contains(field.id())
+              || storesDroppedField(child.get(), field.type().getChildren(), drop, hasFieldIds))) {
+        return true;
+      }
     }
-    long matchedCount =
-        fields.stream()
-            .flatMap(
-                field ->
-                    parent
-                        .findChild(field, definition, /* hasFieldIds= */ false)
-                        .filter(child -> !hasUnmatchedChild(child, field.type().getChildren()))
-                        .stream())
-            .count();
-    return matchedCount < parent.children().size();
+    return false;
   }
 }

@@ -15,7 +15,8 @@ record PartitionPlan(List<FileGroup> compactions, List<FileGroup> purges, Summar
    * What a compactor keeps in memory about a partition.
    *
    * @param priority the highest of the compactions' priorities
-   * @param pendingPurgeByteCount the size of all files with deleted rows, due or not
+   * @param pendingPurgeByteCount the size of all files with deleted rows or dropped columns, due or
+   *     not
    * @param purgeDeadline the earliest of those files' deadlines, or {@link Instant#MAX}
    * @param expiryTime when more work becomes due without any commit, or {@link Instant#MAX}
    */

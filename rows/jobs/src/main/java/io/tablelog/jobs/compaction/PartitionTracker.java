@@ -168,8 +168,7 @@ final class PartitionTracker {
     PeekingIterator<DataFile> files =
         Iterators.peekingIterator(
             snapshot
-                .withStatistics(
-                    StatisticsSelection.of(planner.purgeSchedule().droppedColumns().fieldIds()))
+                .withStatistics(StatisticsSelection.of(Set.of()))
                 .iterateFiles(Predicates.and(planner.options().filter(), predicate))
                 .iterator());
     while (files.hasNext()) {

@@ -145,7 +145,8 @@ class CompactionPlannerTest {
   private static PartitionPlan planFiles(List<DataFile> files, CompactionScope scope, Instant now) {
     CompactionOptions options =
         CompactionOptions.DEFAULT.withTargetByteCount(TARGET_BYTE_COUNT).withScope(scope);
-    return new CompactionPlanner(options, new PurgeSchedule(PURGE_AGE), IDLE_TIMEOUT, now)
+    return new CompactionPlanner(
+            options, new PurgeSchedule(PURGE_AGE, /* droppedColumns= */ null), IDLE_TIMEOUT, now)
         .planPartition(files, Set.of(), START);
   }
 
