@@ -1,10 +1,10 @@
 # Iceberg's Spark reader missed -0.0
 
-**Still open for imported files and those of earlier releases when Spark plans from manifests**, until `compact --all` rewrites them. Found by model-made directed tests of 9b1592aa.
+Found by model-made directed tests of 9b1592aa.
 
 - **Symptom.** `x = 0` returned none of 500 rows of -0.0.
 - **Cause.** Iceberg skips a row group whose dictionary lacks the literal, and distinguishes the two zeros.
 - **Fix.** The footer of a new file does not state that a floating-point dictionary holds every value, so Iceberg reads the row group. In a server plan, a comparison with zero has [a residual that skips no row group](bug-iceberg-spark-misses-imported-nan.md), for any file.
 - **Cost.** No reader prunes by those dictionaries.
-- **Why the rest stays.** The reader decides from the data file's footer and dictionary alone, and no table property disables that. [The comparison](../experiments/reader-defects/compare_plain_tables.py) returns 0 of 500 rows on a table that Iceberg 1.12 wrote.
-- **Test.** `IcebergReaderTest.skipsNoRowGroupWithZeroOfOtherSign`, and the expected failure `skipsNoImportedRowGroupWithNegativeZero`.
+- **Other files.** [Import refuses such a file, and the catalog selects server planning](misread-files.md). The reader decides from the data file's footer and dictionary alone, and no table property disables that. [The comparison](../experiments/reader-defects/compare_plain_tables.py) returns 0 of 500 rows on a table that Iceberg 1.12 wrote.
+- **Test.** `IcebergReaderTest.skipsNoRowGroupWithZeroOfOtherSign`, `selectsServerPlanningForNegativeZeroOfEarlierWriter` and `importsMisreadFileInPlaceOnlyOnRequest`.

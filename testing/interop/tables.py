@@ -201,7 +201,7 @@ def create_imported_int96(warehouse, table):
 
 def create_imported_millis(warehouse, table):
     files = {"0.parquet": {"id": [1, 2], "instant": [INSTANT.replace(microsecond=1000), None]}}
-    import_files(warehouse, table, files, "--create", coerce_timestamps="ms")
+    import_files(warehouse, table, files, "--create", "--in-place", coerce_timestamps="ms")
 
 
 def create_imported_unsigned(warehouse, table):

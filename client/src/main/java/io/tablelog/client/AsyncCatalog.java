@@ -268,7 +268,8 @@ public final class AsyncCatalog {
     }
     List<String> directories =
         files.stream()
-            .map(file -> resolveLocalPath(file.getPath()))
+            .filter(file -> file.findUpload() == null)
+            .map(file -> resolveLocalPath(file.getPhysicalPath()))
             .filter(path -> path.startsWith(root))
             .map(path -> path.substring(root.length()).split("/", 2)[0])
             .distinct()

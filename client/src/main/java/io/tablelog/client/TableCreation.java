@@ -65,8 +65,8 @@ public final class TableCreation implements TableWrite {
   }
 
   /**
-   * Adds existing files in place, as {@link Table#importFiles} does. A creation holds either the
-   * files of one {@code location}, or written files.
+   * Adds existing files in place, as {@link Table#importFiles} does. A creation imports at most one
+   * {@code location}.
    */
   public void importFiles(String location, Collection<DataFile> files) {
     String normalized = ExternalStores.normalizeLocation(location);

@@ -231,7 +231,8 @@ public final class TableServer implements AutoCloseable {
 
   private void startIcebergCatalog(Map<String, GrpcConnection> peers, RequestGate gate) {
     RecordCommitter committer = new RecordCommitter(pool, peers, settings.peerSecurity().token());
-    IcebergCatalog catalog = new IcebergCatalog(address, pool, committer, scheduler);
+    IcebergCatalog catalog =
+        new IcebergCatalog(address, pool, committer, scheduler, settings.environment());
     closeSteps.addLast(catalog::close);
     closeSteps.push(
         PeriodicTask.startTask(scheduler, IcebergCatalog.UPDATE_INTERVAL, catalog::updateExports)

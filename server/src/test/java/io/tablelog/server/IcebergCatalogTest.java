@@ -410,19 +410,15 @@ final class IcebergCatalogTest extends ServerFixture {
         "/plan ",
         "/plan {",
         "/plan []",
-        "/plan {}",
         "/plan {\"snapshot-id\": 1, \"filter\": 7}",
         "/plan {\"snapshot-id\": 1, \"filter\": {\"type\": \"is-null\", \"term\": \"absent\"}}",
         "/plan {\"snapshot-id\": 1, \"select\": [\"absent\"]}",
         "/plan {\"snapshot-id\": 1, \"stats-fields\": [\"ID\"]}",
         "/plan {\"snapshot-id\": 1, \"case-sensitive\": \"no\"}",
-        "/plan {\"snapshot-id\": 1, \"end-snapshot-id\": 1}",
         "/plan {\"snapshot-id\": 1, \"branch\": \"audit\"}",
         "/plan?branch=audit {\"snapshot-id\": 1}",
         "/plan {\"snapshot-id\": \"x\"}",
-        "/plan {\"start-snapshot-id\": 1}",
-        "/tasks {}",
-        "/tasks {\"plan-task\": \"x\"}"
+        "/tasks {}"
       })
   void refusesAMalformedPlanRequest(String call) {
     String[] actionAndBody = call.split(" ", 2);
@@ -525,7 +521,8 @@ final class IcebergCatalogTest extends ServerFixture {
     assertThat(getResource("/config?warehouse=").statusCode()).isEqualTo(200);
     assertThat(getResource("/config?warehouse=" + store.getLocation("")).statusCode())
         .isEqualTo(200);
-    assertThat(getResource("/config?warehouse=other").statusCode()).isEqualTo(400);
+    assertThat(getResource("/config?warehouse=other").body())
+        .contains("404", "NoSuchWarehouseException");
     assertThat(getResource("/namespaces?parent=other").statusCode()).isEqualTo(404);
   }
 

@@ -7,6 +7,7 @@ import io.tablelog.client.Table;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.data.DataEngine;
 import io.tablelog.jobs.Job;
+import io.tablelog.jobs.importing.ImportMode;
 import java.time.ZoneId;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,16 @@ public final class ImportCommand extends JobCommand {
           "The writer's time zone, such as UTC or America/New_York. Required for a timestamp without an offset in a directory's name.")
   private @Nullable ZoneId timeZone;
 
+  @Option(
+      names = "--rewrite",
+      description = "Copy the files that Iceberg's Spark reader would misread, and only those.")
+  private boolean rewrite;
+
+  @Option(
+      names = "--in-place",
+      description = "Import such files unchanged. Iceberg's Java clients then plan on the server.")
+  private boolean inPlace;
+
   @Override
   Job prepareJob(Catalog catalog, DataEngine engine, String name) {
     try {
@@ -50,7 +61,8 @@ public final class ImportCommand extends JobCommand {
       if (!create) {
         throw e;
       }
-      return engine.createTableForImport(catalog, name, location, timeZone);
+      return engine.createTableForImport(
+          catalog, name, location, timeZone, ImportMode.fromFlags(rewrite, inPlace));
     }
   }
 
@@ -61,7 +73,7 @@ public final class ImportCommand extends JobCommand {
 
   @Override
   Job createJob(DataEngine engine, Table table) {
-    return engine.importFiles(table, location, timeZone);
+    return engine.importFiles(table, location, timeZone, ImportMode.fromFlags(rewrite, inPlace));
   }
 
   @Override

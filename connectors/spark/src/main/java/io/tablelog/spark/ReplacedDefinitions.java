@@ -1,7 +1,7 @@
 package io.tablelog.spark;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static io.tablelog.spark.TableDefinitions.COMMENT_PREFIX;
+import static io.tablelog.core.schema.TableProperties.COMMENT_PREFIX;
 import static io.tablelog.spark.TableDefinitions.convertChanges;
 import static io.tablelog.spark.TableDefinitions.convertProperties;
 import static io.tablelog.spark.TableDefinitions.createDefinition;

@@ -1,6 +1,7 @@
 package io.tablelog.spark;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.tablelog.core.schema.TableProperties.COMMENT_PREFIX;
 
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.SchemaChange;
@@ -27,9 +28,6 @@ import org.apache.spark.sql.types.VarcharType;
 /** Converts Spark's CREATE and ALTER statements. What a table cannot represent is an error. */
 final class TableDefinitions {
   static final String PROVIDER = "tablelog";
-
-  /** With a field id, the table property that holds a column's comment. */
-  static final String COMMENT_PREFIX = "comment.";
 
   private TableDefinitions() {}
 

@@ -68,7 +68,7 @@ class SplitEncodingTest extends SparkFixture {
         .parquet(location);
     spark.read().parquet(location).createOrReplaceTempView("expected");
     runSql(
-        "CALL lake.system.import(table => 't', location => '" + location + "')",
+        "CALL lake.system.import(table => 't', location => '" + location + "', in_place => true)",
         "ALTER TABLE t ALTER COLUMN c3 TYPE BIGINT",
         "ALTER TABLE t ALTER COLUMN c7 TYPE DECIMAL(20, 2)",
         "SET spark.sql.files.maxPartitionBytes=1000000",

@@ -163,7 +163,8 @@ final class Additions {
         !file.hasLineage() && file.getAttributes().partitionSpecId() == 0,
         "%s is a new file, so a deletion vector is the only attribute that it may have",
         file);
-    if (change.getKind() == DataChange.Kind.IMPORT) {
+    // An import may also add uploaded files, which are copies of files in its location.
+    if (change.getKind() == DataChange.Kind.IMPORT && file.findUpload() == null) {
       requireCondition(
           ImportLocations.containsPath(change.getImportLocation(), path) && !path.contains("/../"),
           "path=%s is outside importLocation=%s",

@@ -33,6 +33,12 @@ public final class TableProperties {
   /** With the value "false", workers rewrite files only to meet the erasure deadline. */
   public static final String MAINTENANCE = "maintenance";
 
+  /** With the value "true", Iceberg's Java clients must plan their scans on the server. */
+  public static final String ICEBERG_SERVER_PLANNING = "iceberg.server-planning";
+
+  /** With a field id appended, the key of that column's comment. */
+  public static final String COMMENT_PREFIX = "comment.";
+
   /** The limit on {@link #TARGET_FILE_SIZE}. */
   public static final long MAX_TARGET_BYTE_COUNT = 1L << 40;
 
@@ -127,7 +133,9 @@ public final class TableProperties {
           "Invalid table property %s: '%s' is not a size between 1 and 2^40 bytes, such as 128MiB",
           key,
           value);
-    } else if (key.equals(DELETION_VECTORS) || key.equals(MAINTENANCE)) {
+    } else if (key.equals(DELETION_VECTORS)
+        || key.equals(ICEBERG_SERVER_PLANNING)
+        || key.equals(MAINTENANCE)) {
       checkArgument(
           value.equals("true") || value.equals("false"),
           "Invalid table property %s: '%s' is neither true nor false",

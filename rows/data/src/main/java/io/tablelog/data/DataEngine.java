@@ -23,6 +23,7 @@ import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.Compactor;
 import io.tablelog.jobs.compaction.LocalGroupCopier;
 import io.tablelog.jobs.importing.ImportJob;
+import io.tablelog.jobs.importing.ImportMode;
 import io.tablelog.jobs.importing.ImportSource;
 import io.tablelog.jobs.importing.ResumingInspector;
 import io.tablelog.jobs.importing.SourceInspector;
@@ -146,8 +147,13 @@ public final class DataEngine implements AutoCloseable {
    *     if it is null, such a directory is refused
    */
   public Job importFiles(Table table, String location, @Nullable ZoneId timeZone) {
+    return importFiles(table, location, timeZone, ImportMode.STRICT);
+  }
+
+  /** Takes the treatment of files that Iceberg's Spark reader would misread, as {@code mode}. */
+  public Job importFiles(Table table, String location, @Nullable ZoneId timeZone, ImportMode mode) {
     return ImportJob.createJob(
-        table, database.getFileStores(), location, createInspector(timeZone));
+        table, database.getFileStores(), location, createInspector(timeZone), mode);
   }
 
   /**
@@ -163,13 +169,28 @@ public final class DataEngine implements AutoCloseable {
   /** Takes the {@code timeZone} of {@link #importFiles(Table, String, ZoneId)}. */
   public Job createTableForImport(
       Catalog catalog, String tableName, String location, @Nullable ZoneId timeZone) {
+    return createTableForImport(catalog, tableName, location, timeZone, ImportMode.STRICT);
+  }
+
+  /** Takes the {@code mode} of {@link #importFiles(Table, String, ZoneId, ImportMode)}. */
+  public Job createTableForImport(
+      Catalog catalog,
+      String tableName,
+      String location,
+      @Nullable ZoneId timeZone,
+      ImportMode mode) {
     return ImportJob.createTableAndJob(
-        catalog, tableName, database.getFileStores(), location, createInspector(timeZone));
+        catalog, tableName, database.getFileStores(), location, createInspector(timeZone), mode);
   }
 
   private SourceInspector createInspector(@Nullable ZoneId timeZone) {
     return new ResumingInspector(
-        database.getFileStores(), importJournalDirectory, database.getProgress(), timeZone);
+        database.getFileStores(),
+        importJournalDirectory,
+        database.getProgress(),
+        timeZone,
+        database.getWriterOptions(),
+        database.getThreadCount());
   }
 
   /** Derives the definition of a table into which {@code location} can be imported. */

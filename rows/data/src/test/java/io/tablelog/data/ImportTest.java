@@ -16,9 +16,11 @@ import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.jobs.importing.ImportMode;
 import io.tablelog.jobs.importing.ImportSource;
 import io.tablelog.jobs.importing.ResumingInspector;
 import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.testing.KnownBugs;
 import java.net.URI;
 import java.nio.file.Files;
@@ -57,7 +59,9 @@ class ImportTest extends WarehouseTest {
     writeFile("lake/day=2024-01-02/.0.crc", "x");
     Table table =
         createTable("id bigint, n struct<x int>, ts timestamp, tag string, day date", "day", "tag");
-    engine.importFiles(table, getLocation()).commitBatch(BatchId.of("import", 1));
+    engine
+        .importFiles(table, getLocation(), null, ImportMode.IN_PLACE)
+        .commitBatch(BatchId.of("import", 1));
     table.alterTable(
         SchemaChange.renameColumn("id", "key"),
         SchemaChange.addColumn("id", PrimitiveType.INT),
@@ -393,7 +397,12 @@ class ImportTest extends WarehouseTest {
     Table table = createTable("id int, z timestamp", "z");
     try (FileStores stores = new FileStores(Map.of())) {
       new ResumingInspector(
-              stores, directory.resolve("journals"), ProgressListener.NONE, ZoneOffset.UTC)
+              stores,
+              directory.resolve("journals"),
+              ProgressListener.NONE,
+              ZoneOffset.UTC,
+              WriterOptions.DEFAULT,
+              1)
           .inspectFiles(ImportSource.listDirectory(stores, getLocation()), table.getDefinition());
     }
     assertThatThrownBy(engine.importFiles(table, getLocation())::commitWithoutBatchId)

@@ -8,6 +8,8 @@ import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.jobs.importing.ImportMode;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -40,6 +42,8 @@ class PruningConflictTest extends WarehouseTest {
   @Test
   void refusesReaderOfTheLastMicrosecond() throws Exception {
     table = createTable("ts timestamp");
+    // With this property, the import is the only concurrent commit.
+    table.alterTable(SchemaChange.setProperty("iceberg.server-planning", "true"));
     Instant millisecond = Instant.parse("2024-01-01T09:15:00.250Z");
     Instant latest = millisecond.plusNanos(640_000);
     Runnable append = () -> appendRows(table, List.of(latest));
@@ -97,6 +101,8 @@ class PruningConflictTest extends WarehouseTest {
   }
 
   private void importFiles(String location) {
-    engine.importFiles(table, directory.resolve(location).toString()).commitWithoutBatchId();
+    engine
+        .importFiles(table, directory.resolve(location).toString(), null, ImportMode.IN_PLACE)
+        .commitWithoutBatchId();
   }
 }

@@ -15,13 +15,16 @@ import io.tablelog.iceberg.export.ExportCommitter;
 import io.tablelog.iceberg.export.ExportResources;
 import io.tablelog.iceberg.export.ExportThreads;
 import io.tablelog.iceberg.export.ExportedTable;
+import io.tablelog.iceberg.export.MisreadFileSearch;
 import io.tablelog.iceberg.export.StandaloneExport;
 import io.tablelog.iceberg.export.TableExporter;
 import io.tablelog.iceberg.metadata.LoadResponse;
 import io.tablelog.iceberg.metadata.VectorConverter;
 import io.tablelog.iceberg.plan.ScanPlanner;
+import io.tablelog.parquet.store.FileStores;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** One server's tables as Iceberg tables, in each Iceberg format. Thread-safe. */
@@ -38,15 +41,22 @@ public final class IcebergCatalog implements AutoCloseable {
   private record ExporterKey(ExportedTable table, boolean isShared) {}
 
   private final ExportResources resources;
+  private final FileStores fileStores;
   private final LoadingCache<ExporterKey, TableExporter> exporters =
       CacheBuilder.newBuilder()
           .expireAfterAccess(EXPORTER_IDLE_TIMEOUT)
           .maximumSize(MAX_EXPORTER_COUNT)
           .build(CacheLoader.from(key -> new TableExporter(key.table(), key.isShared())));
 
+  /** {@code environment} has the S3 settings for imported files. */
   public IcebergCatalog(
-      String serverAddress, EnginePool pool, ExportCommitter committer, Scheduler scheduler) {
+      String serverAddress,
+      EnginePool pool,
+      ExportCommitter committer,
+      Scheduler scheduler,
+      Map<String, String> environment) {
     ExportThreads threads = ExportThreads.createPools();
+    fileStores = new FileStores(environment);
     resources =
         new ExportResources(
             serverAddress,
@@ -54,7 +64,8 @@ public final class IcebergCatalog implements AutoCloseable {
             committer,
             scheduler,
             threads,
-            new VectorConverter(threads.encoders()));
+            new VectorConverter(threads.encoders()),
+            new MisreadFileSearch(fileStores));
   }
 
   /**
@@ -76,10 +87,33 @@ public final class IcebergCatalog implements AutoCloseable {
                 engine.runAtHead(head -> loadVersion(table, head, selected.getVersion(), context)));
   }
 
+  /**
+   * Fails as {@link #loadTable} does if the table or its version is missing, but exports nothing.
+   */
+  public CompletableFuture<Void> checkTable(
+      TableReference reference, int icebergFormat, RequestContext context) {
+    ExportedTable table = new ExportedTable(resources, reference.table(), icebergFormat);
+    TableEngine engine = resources.pool().getEngine(reference.table());
+    if (reference.selector().isEmpty()) {
+      return engine.confirmHead().thenAccept(table::checkState);
+    }
+    return engine
+        .readSnapshot(reference.selector().get(), context)
+        .thenAcceptBoth(
+            engine.confirmHead(),
+            (selected, head) -> {
+              checkIncarnation(table, head, selected.getVersion());
+              table.checkState(head);
+            });
+  }
+
   /** Writes a {@link StandaloneExport}. */
-  public CompletableFuture<LoadResponse> exportTable(String name, int icebergFormat) {
+  public CompletableFuture<LoadResponse> exportTable(
+      String name, int icebergFormat, boolean acceptsAllFiles) {
     return CompletableFuture.supplyAsync(
-        () -> StandaloneExport.exportHead(new ExportedTable(resources, name, icebergFormat)),
+        () ->
+            StandaloneExport.exportHead(
+                new ExportedTable(resources, name, icebergFormat), acceptsAllFiles),
         resources.threads().versions());
   }
 
@@ -100,6 +134,7 @@ public final class IcebergCatalog implements AutoCloseable {
   @Override
   public void close() {
     resources.threads().close();
+    fileStores.close();
   }
 
   private void updateTable(String name, TableState head) {
@@ -117,13 +152,17 @@ public final class IcebergCatalog implements AutoCloseable {
 
   private CompletableFuture<LoadResponse> loadVersion(
       ExportedTable table, TableState head, long version, RequestContext context) {
+    checkIncarnation(table, head, version);
+    return getExporter(table, head).loadVersion(head, version, context);
+  }
+
+  private static void checkIncarnation(ExportedTable table, TableState head, long version) {
     if (version < head.getHeader().getIncarnation()) {
       throw new ServiceException(
           ServiceException.Code.VERSION_UNAVAILABLE,
           "version=%d is not available; table %s was created in version %d"
               .formatted(version, table.name(), head.getHeader().getIncarnation()));
     }
-    return getExporter(table, head).loadVersion(head, version, context);
   }
 
   private TableExporter getExporter(ExportedTable table, TableState head) {

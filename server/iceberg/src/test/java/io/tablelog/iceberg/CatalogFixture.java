@@ -121,7 +121,8 @@ abstract class CatalogFixture {
 
   final IcebergCatalog startServer() {
     EnginePool pool = new EnginePool(gatedStore, scheduler, EngineSettings.createDefault());
-    IcebergCatalog catalog = new IcebergCatalog("", pool, new DirectCommitter(pool), scheduler);
+    IcebergCatalog catalog =
+        new IcebergCatalog("", pool, new DirectCommitter(pool), scheduler, Map.of());
     servers.add(catalog);
     return catalog;
   }

@@ -96,7 +96,7 @@ final class TableMetadataTest extends CatalogFixture {
   private TableMetadata exportStandalone() {
     table.alterTable(SchemaChange.setProperty("retention", "36500d"));
     return LoadTableResponseParser.fromJson(
-            new String(server.exportTable(TABLE, 2).join().json(), UTF_8))
+            new String(server.exportTable(TABLE, 2, false).join().json(), UTF_8))
         .tableMetadata();
   }
 }

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableTable;
+import com.google.common.primitives.Longs;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.Caller;
@@ -15,8 +16,10 @@ import io.tablelog.core.service.TableNames;
 import io.tablelog.core.unit.Units;
 import io.tablelog.iceberg.IcebergCatalog;
 import io.tablelog.iceberg.TableReference;
+import io.tablelog.iceberg.export.ReaderRules;
 import io.tablelog.iceberg.metadata.CatalogNames;
 import io.tablelog.iceberg.plan.ScanPlanner;
+import io.tablelog.iceberg.plan.UnsupportedPlanException;
 import io.tablelog.server.http.HttpEndpoint;
 import io.tablelog.server.http.HttpListener;
 import io.tablelog.server.http.HttpRequest;
@@ -30,7 +33,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
+import org.apache.iceberg.exceptions.NoSuchPlanIdException;
+import org.apache.iceberg.exceptions.NoSuchPlanTaskException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.exceptions.NoSuchWarehouseException;
 
 /** Routes the requests of the Iceberg REST protocol. All tables are in the namespace "default". */
 public final class IcebergEndpoint {
@@ -65,9 +71,9 @@ public final class IcebergEndpoint {
   private static final Map<String, String> OVERRIDES =
       Map.of("rest-scan-planning-enabled", "false");
 
-  /** A listing is one page and a load has all snapshots, so the last four change no response. */
+  /** A listing is one page, so the last three change no response. */
   private static final Set<String> QUERY_PARAMETERS =
-      Set.of("warehouse", "parent", "pageToken", "pageSize", "snapshots", "referenced-by");
+      Set.of("warehouse", "parent", "snapshots", "pageToken", "pageSize", "referenced-by");
 
   private static final String MAX_STALENESS_HEADER = "X-Tablelog-Max-Staleness";
   private static final int LISTING_CONCURRENCY = 32;
@@ -79,6 +85,12 @@ public final class IcebergEndpoint {
           NoSuchTableException.class,
           404,
           NoSuchNamespaceException.class,
+          404,
+          NoSuchWarehouseException.class,
+          404,
+          NoSuchPlanIdException.class,
+          404,
+          NoSuchPlanTaskException.class,
           404,
           AlreadyExistsException.class,
           409);
@@ -116,8 +128,8 @@ public final class IcebergEndpoint {
         .put("HEAD", table, this::checkTable)
         .put("POST", table + "/plan", this::planScan)
         .put("POST", table + "/tasks", this::fetchTasks)
-        // A plan holds nothing that its cancellation could free.
-        .put("DELETE", table + "/plan/{plan}", acknowledgeRequest)
+        .put("GET", table + "/plan/{plan}", IcebergEndpoint::accessPlan)
+        .put("DELETE", table + "/plan/{plan}", IcebergEndpoint::accessPlan)
         .put("POST", table + "/metrics", acknowledgeRequest)
         .put("POST", table + "/export", this::exportTable)
         .put("POST", table, request -> writes.refuseChange(getTable(request), request))
@@ -143,6 +155,11 @@ public final class IcebergEndpoint {
         Futures.callOperation(() -> checkAndHandleRequest(request, endpoint)),
         RuntimeException.class,
         failure -> {
+          if (failure instanceof UnsupportedPlanException) {
+            return completedFuture(
+                HttpResponse.ofError(
+                    406, "UnsupportedOperationException", String.valueOf(failure.getMessage())));
+          }
           Integer status = STATUSES_BY_EXCEPTION.get(failure.getClass());
           String type = failure.getClass().getSimpleName();
           return status == null
@@ -180,11 +197,17 @@ public final class IcebergEndpoint {
           name);
     }
     String warehouse = getParameter(request, "warehouse");
+    if (!warehouse.isEmpty()
+        && !List.of(warehouse, warehouse + "/").contains(pool.getStore().getLocation(""))) {
+      throw new NoSuchWarehouseException(
+          "This catalog does not serve warehouse '%s'; omit the setting, or give the server's warehouse location",
+          warehouse);
+    }
+    String snapshots = getParameter(request, "snapshots");
     checkArgument(
-        warehouse.isEmpty()
-            || List.of(warehouse, warehouse + "/").contains(pool.getStore().getLocation("")),
-        "This catalog does not serve warehouse '%s'; omit the setting, or give the server's warehouse location",
-        warehouse);
+        Set.of("", "all", "refs").contains(snapshots),
+        "snapshots=%s is neither all nor refs",
+        snapshots);
   }
 
   private static String getParameter(HttpRequest request, String name) {
@@ -202,9 +225,24 @@ public final class IcebergEndpoint {
   private CompletableFuture<HttpResponse> loadTable(HttpRequest request) {
     String staleness = request.headers().get(MAX_STALENESS_HEADER);
     Duration maxStaleness = staleness == null ? Duration.ZERO : Units.parseDuration(staleness);
+    String clientVersion = Strings.nullToEmpty(request.headers().get("X-Client-Version"));
     return catalog
         .loadTable(getReference(request), icebergFormat, maxStaleness, request.context())
+        .thenApply(
+            response ->
+                acceptsAllFiles(request)
+                    ? response
+                    : ReaderRules.adaptResponse(response, clientVersion))
+        .thenApply(
+            response ->
+                getParameter(request, "snapshots").equals("refs")
+                    ? response.retainCurrentSnapshot()
+                    : response)
         .thenApply(response -> wrapJson(response.json()).withEtag(response.etag(), request));
+  }
+
+  private static boolean acceptsAllFiles(HttpRequest request) {
+    return "true".equals(request.headers().get(ReaderRules.EXEMPTION_HEADER));
   }
 
   private static CompletableFuture<HttpResponse> getConfiguration(HttpRequest request) {
@@ -226,7 +264,21 @@ public final class IcebergEndpoint {
   }
 
   private CompletableFuture<HttpResponse> checkTable(HttpRequest request) {
-    return hasTable(getTable(request)).thenApply(exists -> exists ? NO_CONTENT : NOT_FOUND);
+    return catalog
+        .checkTable(getReference(request), icebergFormat, request.context())
+        .thenApply(unused -> NO_CONTENT);
+  }
+
+  /**
+   * A plan completes in its first response, and holds nothing to fetch or free. Its id is a
+   * version.
+   */
+  private static CompletableFuture<HttpResponse> accessPlan(HttpRequest request) {
+    String planId = request.pathParameters().getOrDefault("plan", "");
+    if (request.method().equals("DELETE") && Longs.tryParse(planId) != null) {
+      return completedFuture(NO_CONTENT);
+    }
+    throw new NoSuchPlanIdException("No pending plan has plan-id=%s", planId);
   }
 
   private CompletableFuture<HttpResponse> planScan(HttpRequest request) {
@@ -247,7 +299,7 @@ public final class IcebergEndpoint {
     checkArgument(
         getReference(request).selector().isEmpty(), "A standalone export is always of the head");
     return catalog
-        .exportTable(table, icebergFormat)
+        .exportTable(table, icebergFormat, acceptsAllFiles(request))
         .thenApply(response -> wrapJson(response.json()));
   }
 

@@ -7,10 +7,13 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.data.DataEngine;
 import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.jobs.importing.ImportMode;
+import io.tablelog.parquet.format.ParquetFooter;
 import io.tablelog.server.ServerSettings;
 import io.tablelog.server.TableServer;
 import java.io.IOException;
@@ -19,7 +22,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
@@ -79,7 +81,19 @@ final class Engines implements AutoCloseable {
   void importRows(Table table, List<List<Object>> rows) {
     Path location = directory.resolve(allocateName());
     spark.writeDirectory(table, rows, location);
-    dataEngine.importFiles(table, location.toString()).commitWithoutBatchId();
+    dataEngine
+        .importFiles(table, location.toString(), null, ImportMode.IN_PLACE)
+        .commitWithoutBatchId();
+  }
+
+  /** Commits a file that an earlier release accepted, without the checks of an import job. */
+  void importUnchecked(Table table, Path path) {
+    DataFile imported =
+        ParquetFooter.readFile(path)
+            .describeFile(table.getDefinition(), false)
+            .setPath(path.toString())
+            .build();
+    table.importFiles(path.getParent().toString(), List.of(imported));
   }
 
   /** Checks the rows with every reader, and again after compaction has copied them. */
@@ -90,8 +104,12 @@ final class Engines implements AutoCloseable {
   }
 
   void assertRows(Table table, List<List<Object>> expectedRows) {
+    assertRows(table, expectedRows, List.of(javaApi, commandLine, spark, iceberg));
+  }
+
+  void assertRows(Table table, List<List<Object>> expectedRows, List<TableReader> readers) {
     assertAll(
-        Stream.<TableReader>of(javaApi, commandLine, spark, iceberg)
+        readers.stream()
             .map(
                 reader ->
                     () ->

@@ -9,11 +9,9 @@ import com.google.common.base.Throwables;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.tablelog.client.Table;
-import io.tablelog.core.file.DataFile;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.jobs.compaction.CompactionOptions;
-import io.tablelog.parquet.format.ParquetFooter;
-import io.tablelog.testing.KnownBugs;
+import io.tablelog.jobs.importing.ImportMode;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -157,7 +155,10 @@ class ForeignFilesTest {
   void readsImportedFile(ForeignFile file, String type, Object expected) throws IOException {
     file.writeFile(directory);
     Table table = engines.createTable("v " + type);
-    engines.dataEngine.importFiles(table, directory.toString()).commitWithoutBatchId();
+    engines
+        .dataEngine
+        .importFiles(table, directory.toString(), null, ImportMode.IN_PLACE)
+        .commitWithoutBatchId();
     engines.assertRows(table, List.of(Rows.createRow(expected)));
   }
 
@@ -192,15 +193,15 @@ class ForeignFilesTest {
             engines.dataEngine.importFiles(table, directory.toString())::commitWithoutBatchId)
         .hasMessageContaining("legacy layout");
 
-    commitUnchecked(table, path);
+    engines.importUnchecked(table, path);
 
-    engines.assertRowsSurviveCompaction(table, List.of(Rows.createRow(expected)));
+    assertIcebergLoadNeedsCompaction(table, List.of(Rows.createRow(expected)));
   }
 
   @Test
   void separatesTwoLevelListsOfAdjacentRowsInIceberg() throws Exception {
     Table table = engines.createTable("v list<int>");
-    commitUnchecked(
+    engines.importUnchecked(
         table,
         new ForeignFile("optional group v (LIST) { repeated int32 array; }")
             .addRow(row -> row.addGroup(0).add(0, 7))
@@ -209,25 +210,20 @@ class ForeignFilesTest {
     List<List<Object>> expectedRows =
         List.of(Rows.createRow(List.of(7)), Rows.createRow(List.of(8)));
 
-    KnownBugs.expectFailure(
-        "iceberg-spark-joins-imported-two-level-lists",
-        () -> engines.assertRows(table, expectedRows));
+    assertIcebergLoadNeedsCompaction(table, expectedRows);
+  }
+
+  private void assertIcebergLoadNeedsCompaction(Table table, List<List<Object>> expectedRows) {
+    engines.assertRows(
+        table, expectedRows, List.of(engines.javaApi, engines.commandLine, engines.spark));
+    assertThatThrownBy(() -> engines.iceberg.loadTable(table))
+        .hasMessageContainingAll("column 'v' has two-level lists", "compact --all");
 
     engines
         .dataEngine
         .createCompactor(table, CompactionOptions.DEFAULT.withRewriteAll(true))
         .runPass();
     engines.assertRows(table, expectedRows);
-  }
-
-  /** Commits a file that an earlier release accepted, without the checks of an import job. */
-  private void commitUnchecked(Table table, Path path) {
-    DataFile imported =
-        ParquetFooter.readFile(path)
-            .describeFile(table.getDefinition(), false)
-            .setPath(path.toString())
-            .build();
-    table.importFiles(directory.toString(), List.of(imported));
   }
 
   static Stream<Arguments> listEncodings() {

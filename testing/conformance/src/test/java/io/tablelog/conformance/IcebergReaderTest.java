@@ -2,16 +2,26 @@ package io.tablelog.conformance;
 
 import static io.tablelog.conformance.Rows.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import com.google.common.io.Resources;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.client.Append;
 import io.tablelog.client.Table;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.data.input.RowSource;
+import io.tablelog.jobs.Job;
 import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.jobs.importing.ImportMode;
+import io.tablelog.parquet.format.ParquetFooter;
 import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableScan;
@@ -32,9 +43,13 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Types;
+import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cases in which the rules of Iceberg's Java readers differ from those of SQL. */
 @ExtendWith(Engines.Resolver.class)
@@ -87,57 +102,156 @@ class IcebergReaderTest {
     }
   }
 
-  @Test
-  void skipsNoImportedRowGroupWithNegativeZero() throws Exception {
-    Table table = engines.createTable(ZERO_COLUMNS);
-    engines.importRows(table, ZEROS);
+  /** A file from which Iceberg reads no row group for {@code filter} if it plans from manifests. */
+  enum MisreadCase {
+    NEGATIVE_ZERO("score double", Expressions.equal("score", 0.0), 500, "zeros are all -0.0"),
+    MILLISECONDS(
+        "score timestamp", Expressions.greaterThan("score", 1_000_000L), 1, "milliseconds"),
+    /** pyarrow wrote the values 1, NaN and 2, with bounds that ignore NaN. */
+    NAN("score double", Expressions.greaterThan("score", 100.0), 3, "NaN");
 
-    Expression filter = Expressions.equal("x", 0.0);
-    List<Record> records = readRowGroups(table, filter);
+    final String columns;
 
-    assertThat(readWithServerPlan(table, filter)).hasSameSizeAs(ZEROS);
-    KnownBugs.expectFailure(
-        "iceberg-spark-misses-negative-zero", () -> assertThat(records).hasSameSizeAs(ZEROS));
+    @SuppressWarnings("ImmutableEnumChecker")
+    final Expression filter;
+
+    final int rowCount;
+    final String cause;
+
+    MisreadCase(String columns, Expression filter, int rowCount, String cause) {
+      this.columns = columns;
+      this.filter = filter;
+      this.rowCount = rowCount;
+      this.cause = cause;
+    }
+
+    @CanIgnoreReturnValue
+    Path writeFile(Path directory) throws IOException {
+      return switch (this) {
+        case NEGATIVE_ZERO ->
+            new ForeignFile("optional double score;", Collections.nCopies(rowCount, -0.0).toArray())
+                .writeFile(directory);
+        case MILLISECONDS ->
+            new ForeignFile("optional int64 score (TIMESTAMP(MILLIS,true));", 2_000L)
+                .writeFile(directory);
+        case NAN ->
+            Files.write(
+                directory.resolve("0.parquet"),
+                Resources.toByteArray(Resources.getResource("pyarrow-nan.parquet")));
+      };
+    }
   }
 
-  @Test
-  void skipsNoImportedRowGroupWithMilliseconds(@TempDir Path directory) throws Exception {
-    new ForeignFile("optional int64 v (TIMESTAMP(MILLIS,true));")
-        .addRow(row -> row.add(0, 2_000L))
-        .writeFile(directory);
-    Table table = engines.createTable("v timestamp");
-    engines.dataEngine.importFiles(table, directory.toString()).commitWithoutBatchId();
-    Expression filter = Expressions.greaterThan("v", 1_000_000L);
+  @ParameterizedTest
+  @EnumSource
+  void importsMisreadFileInPlaceOnlyOnRequest(MisreadCase file, @TempDir Path directory)
+      throws IOException {
+    file.writeFile(directory);
+    Table table = engines.createTable(file.columns);
+    assertThatThrownBy(
+            engines.dataEngine.importFiles(table, directory.toString())::commitWithoutBatchId)
+        .hasMessageContainingAll("0.parquet", "'score'", file.cause, "--rewrite", "--in-place");
+    assertThat(table.getSnapshot().getVersion()).isEqualTo(1);
 
-    assertThat(engines.iceberg.loadTable(table).newScan().filter(filter).planFiles()).hasSize(1);
-    List<Record> records = readRowGroups(table, filter);
-    assertThat(readWithServerPlan(table, filter)).hasSize(1);
-    KnownBugs.expectFailure(
-        "iceberg-spark-misses-imported-millisecond-timestamps",
-        () -> assertThat(records).hasSize(1));
+    engines
+        .dataEngine
+        .importFiles(table, directory.toString(), null, ImportMode.IN_PLACE)
+        .commitWithoutBatchId();
+
+    assertThat(table.getSnapshot().getDefinition().getProperties())
+        .containsEntry("iceberg.server-planning", "true");
+    assertThat(engines.iceberg.loadTable(table).newScan().filter(file.filter).planFiles())
+        .hasSize(1);
+    assertThat(readRowGroups(table, file.filter)).hasSize(file.rowCount);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void selectsServerPlanningWhileTableHasUncheckedMisreadFile(
+      MisreadCase file, @TempDir Path directory) throws IOException {
+    Table table = engines.createTable(file.columns);
+    assertThat(readRowGroups(table, file.filter)).isEmpty();
+    engines.importUnchecked(table, file.writeFile(directory));
+    long importedVersion = table.getSnapshot().getVersion();
+    assertThat(readFromManifests(table, file.filter)).isEmpty();
+    assertThat(readRowGroups(table, file.filter)).hasSize(file.rowCount);
 
     engines
         .dataEngine
         .createCompactor(table, CompactionOptions.DEFAULT.withRewriteAll(true))
         .runPass();
-    assertThat(readRowGroups(table, filter)).hasSize(1);
+
+    assertThat(engines.iceberg.loadTable(table)).isExactlyInstanceOf(BaseTable.class);
+    assertThat(engines.iceberg.loadTable(table).snapshot(importedVersion)).isNull();
+    assertThat(readFromManifests(table, file.filter)).hasSize(file.rowCount);
   }
 
-  /** pyarrow wrote the values 1, NaN and 2, with bounds that ignore NaN. */
-  @Test
-  void skipsNoImportedRowGroupWithNan(@TempDir Path directory) throws Exception {
-    Files.write(
-        directory.resolve("0.parquet"),
-        Resources.toByteArray(Resources.getResource("pyarrow-nan.parquet")));
-    Table table = engines.createTable("score double");
-    engines.dataEngine.importFiles(table, directory.toString()).commitWithoutBatchId();
-    Expression filter = Expressions.greaterThan("score", 100.0);
+  @ParameterizedTest
+  @EnumSource
+  void rewritesOnlyMisreadFiles(MisreadCase file, @TempDir Path directory) throws IOException {
+    Path exactFile =
+        Files.move(
+            new ForeignFile("optional double other;", 0.0, -0.0, 0.0, 0.0, 0.0, 0.0)
+                .writeFile(directory),
+            directory.resolve("1.parquet"));
+    Path misreadFile = file.writeFile(directory);
+    Table table = engines.createTable(file.columns + ", other double");
+    Job job = engines.dataEngine.importFiles(table, directory.toString(), null, ImportMode.REWRITE);
 
-    assertThat(engines.iceberg.loadTable(table).newScan().filter(filter).planFiles()).hasSize(1);
-    List<Record> records = readRowGroups(table, filter);
-    assertThat(readWithServerPlan(table, filter)).hasSize(3);
-    KnownBugs.expectFailure(
-        "iceberg-spark-misses-imported-nan", () -> assertThat(records).hasSize(3));
+    job.commitWithoutBatchId();
+    job.commitWithoutBatchId();
+    assertThat(table.getLeases()).isEmpty();
+    table.runCleanup(
+        CleanupOptions.DEFAULT
+            .withRetention(Duration.ZERO)
+            .withLeaseGrace(Duration.ofMillis(1))
+            .withFullSweep(true));
+
+    assertThat(table.getSnapshot().getVersion()).isEqualTo(2);
+    assertThat(table.planScan(Predicates.alwaysTrue()).files())
+        .extracting(DataFile::getPhysicalPath)
+        .hasSize(2)
+        .contains(exactFile.toString())
+        .doesNotContain(misreadFile.toString());
+    assertThat(engines.iceberg.loadTable(table)).isExactlyInstanceOf(BaseTable.class);
+    assertThat(readFromManifests(table, file.filter)).hasSize(file.rowCount);
+  }
+
+  @Test
+  void selectsServerPlanningForNegativeZeroOfEarlierWriter(@TempDir Path directory)
+      throws IOException {
+    Path path =
+        new ForeignFile("optional double score = 1;", Collections.nCopies(500, -0.0).toArray())
+            .writeFile(directory);
+    Table table = engines.createTable("score double");
+    try (Append append = table.beginAppend()) {
+      String key = append.getFileAllocator().allocatePath();
+      table.getObjectStore().putObject(key, Files.readAllBytes(path)).join();
+      append.addFile(
+          ParquetFooter.readFile(path).describeFile(table.getDefinition()).setPath(key).build());
+      append.commitWithoutBatchId();
+    }
+
+    assertThat(readRowGroups(table, MisreadCase.NEGATIVE_ZERO.filter)).hasSize(500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rewrite", "in_place"})
+  void createsTableFromMisreadFileInSpark(String argument, @TempDir Path directory)
+      throws IOException {
+    MisreadCase.NAN.writeFile(directory);
+    String name = "misread_" + argument;
+    String call = "CALL lake.system.import(table => '%s', location => '%s', %s => %s)";
+    SparkSession spark = engines.spark.session();
+    assertThatThrownBy(() -> spark.sql(call.formatted(name, directory, argument, false)))
+        .hasMessageContaining(argument + " => true");
+
+    spark.sql(call.formatted(name, directory, argument, true));
+
+    Table table = engines.catalog.loadTable(name);
+    assertThat(readRowGroups(table, MisreadCase.NAN.filter)).hasSize(3);
+    assertThat(readFromManifests(table, MisreadCase.NAN.filter))
+        .hasSize(argument.equals("rewrite") ? 3 : 0);
   }
 
   @Test
@@ -195,10 +309,10 @@ class IcebergReaderTest {
     return readScan(createScan(engines.iceberg, table, filter));
   }
 
-  private List<Record> readWithServerPlan(Table table, Expression filter) throws IOException {
-    try (RESTCatalog catalog = openPlanningCatalog()) {
-      return readScan(createScan(new IcebergReader(catalog), table, filter));
-    }
+  /** Ignores the planning mode that the catalog selects. */
+  private List<Record> readFromManifests(Table table, Expression filter) throws IOException {
+    BaseTable loaded = (BaseTable) engines.iceberg.loadTable(table);
+    return readScan(new BaseTable(loaded.operations(), loaded.name()).newScan().filter(filter));
   }
 
   private RESTCatalog openPlanningCatalog() {

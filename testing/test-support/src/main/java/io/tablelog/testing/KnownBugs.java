@@ -1,6 +1,9 @@
 package io.tablelog.testing;
 
-/** Marks the assertions that an open bug fails. The README lists each such bug under its name. */
+/**
+ * Marks the assertions that an open bug fails. The README lists each such bug under its name, and
+ * docs/iceberg.md lists the defects of other readers.
+ */
 public final class KnownBugs {
   /** Assertions of the right outcome. */
   public interface Check {

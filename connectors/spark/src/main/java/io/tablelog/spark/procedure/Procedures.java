@@ -4,6 +4,7 @@ import static io.tablelog.spark.procedure.SqlProcedure.addBatchParameters;
 import static io.tablelog.spark.procedure.SqlProcedure.allowValue;
 import static io.tablelog.spark.procedure.SqlProcedure.requireText;
 
+import com.google.common.collect.ObjectArrays;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.jobs.Job;
@@ -12,6 +13,7 @@ import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionResult;
 import io.tablelog.jobs.compaction.Compactor;
 import io.tablelog.jobs.importing.ImportJob;
+import io.tablelog.jobs.importing.ImportMode;
 import io.tablelog.jobs.importing.SourceInspector;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.parquet.store.FileStores;
@@ -58,7 +60,13 @@ public final class Procedures {
           new SqlProcedure(
               "import",
               "Adds existing Parquet files in place, and creates the table if necessary.",
-              addBatchParameters(requireText("table"), requireText("location")),
+              ObjectArrays.concat(
+                  addBatchParameters(requireText("table"), requireText("location")),
+                  new ProcedureParameter[] {
+                    allowValue("rewrite", DataTypes.BooleanType),
+                    allowValue("in_place", DataTypes.BooleanType)
+                  },
+                  ProcedureParameter.class),
               Procedures::importFiles));
 
   private Procedures() {}
@@ -146,13 +154,19 @@ public final class Procedures {
     String location = arguments.getText("location");
     FileStores stores = warehouse.getStorage().getStores();
     SourceInspector inspector = new ExecutorInspector(warehouse.getStorage());
+    ImportMode mode =
+        ImportMode.fromFlags(
+            arguments.findText("rewrite").map(Boolean::parseBoolean).orElse(false),
+            arguments.findText("in_place").map(Boolean::parseBoolean).orElse(false));
     Job job;
     try {
-      job = ImportJob.createJob(warehouse.loadHead(tableName).table(), stores, location, inspector);
+      job =
+          ImportJob.createJob(
+              warehouse.loadHead(tableName).table(), stores, location, inspector, mode);
     } catch (TableNotFoundException e) {
       job =
           ImportJob.createTableAndJob(
-              warehouse.getCatalog(), tableName, stores, location, inspector);
+              warehouse.getCatalog(), tableName, stores, location, inspector, mode);
     }
     return Result.describeJob(BatchIds.commitJob(job, arguments.toOptions()));
   }

@@ -56,12 +56,15 @@ public final class LocalGroupCopier implements Compactor.GroupCopier {
       ProgressListener progress) {
     this.fileStores = fileStores;
     this.progress = progress;
-    this.threadCount =
-        (int)
-            Longs.constrainToRange(
-                HEAP_BYTE_COUNT / MIN_HEAP_BYTE_COUNT_PER_THREAD, 1, maxThreadCount);
+    this.threadCount = computeThreadCount(maxThreadCount);
     this.writerOptions = writerOptions;
     this.permits = new Semaphore(threadCount * PERMITS_PER_THREAD, true);
+  }
+
+  /** Returns how many of {@code maxThreadCount} copying threads fit in the heap. */
+  public static int computeThreadCount(int maxThreadCount) {
+    return (int)
+        Longs.constrainToRange(HEAP_BYTE_COUNT / MIN_HEAP_BYTE_COUNT_PER_THREAD, 1, maxThreadCount);
   }
 
   @Override

@@ -1,10 +1,13 @@
 package io.tablelog.jobs.importing;
 
+import static io.tablelog.core.schema.TableProperties.ICEBERG_SERVER_PLANNING;
+
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Committed;
 import io.tablelog.client.TableCreation;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
@@ -20,7 +23,7 @@ final class CreatingImportJob extends Job {
   private final ImportSource source;
   private final TableDefinition definition;
   private final SourceInspector inspector;
-  private final List<DataFile> files;
+  private final ImportPlan plan;
   private final BatchId derivedBatch;
 
   /** Inspects the files. */
@@ -29,7 +32,8 @@ final class CreatingImportJob extends Job {
       String tableName,
       FileStores stores,
       ImportSource source,
-      SourceInspector inspector) {
+      SourceInspector inspector,
+      ImportMode mode) {
     this.catalog = catalog;
     this.tableName = tableName;
     this.source = source;
@@ -38,7 +42,7 @@ final class CreatingImportJob extends Job {
     // A creation's batch id outlasts a drop, after which the same files may form a table again.
     String writerId = source.deriveWriterId(stores, definition, inspector.findTimeZone());
     this.derivedBatch = BatchId.of(writerId, streamCreations(catalog, tableName, writerId).count());
-    this.files = inspector.inspectNonEmptyFiles(source, definition);
+    this.plan = ImportPlan.createPlan(inspector.inspectFiles(source, definition), mode);
   }
 
   /** Returns the creations of {@code tableName} by the batches 0, 1, ... of {@code writerId}. */
@@ -65,7 +69,19 @@ final class CreatingImportJob extends Job {
   }
 
   private JobResult createTable(BatchId batch) {
-    try (TableCreation creation = catalog.beginCreate(tableName, definition)) {
+    TableDefinition created =
+        plan.needsServerPlanning()
+            ? definition.applyChanges(SchemaChange.setProperty(ICEBERG_SERVER_PLANNING, "true"))
+            : definition;
+    try (TableCreation creation = catalog.beginCreate(tableName, created)) {
+      List<DataFile> files =
+          plan.prepareFiles(
+              inspector,
+              new CopyTarget(
+                  created,
+                  creation.getLocation(),
+                  creation.getObjectStore(),
+                  creation.getFileAllocator()));
       creation.setOperation(ImportJob.OPERATION);
       creation.importFiles(source.directory(), files);
       Committed committed = creation.commitBatch(batch);

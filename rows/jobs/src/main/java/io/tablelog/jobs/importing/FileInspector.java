@@ -13,6 +13,7 @@ import io.tablelog.core.schema.StructType;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
+import io.tablelog.parquet.format.FileProfile;
 import io.tablelog.parquet.format.FileRanges;
 import io.tablelog.parquet.format.FileRules;
 import io.tablelog.parquet.format.ParquetField;
@@ -78,7 +79,7 @@ public final class FileInspector {
    * @param key the file's path below {@code directory}
    * @param timeZone the zone of a timestamp in {@code key} that has no offset; null refuses one
    */
-  public static CompletableFuture<DataFile> inspectFile(
+  public static CompletableFuture<InspectedFile> inspectFile(
       FileStores stores,
       TableDefinition definition,
       String directory,
@@ -91,13 +92,13 @@ public final class FileInspector {
         .thenCompose(
             footer ->
                 CompletableFuture.completedFuture(new FileInspector(definition, footer, timeZone))
-                    .thenCompose(inspector -> inspector.checkFile(stored, key))
+                    .thenCompose(inspector -> inspector.checkFile(stored, key, location))
                     .handle(
-                        (builder, failure) -> {
+                        (inspected, failure) -> {
                           if (failure != null) {
                             throw describeFailure(location, Futures.unwrapFailure(failure));
                           }
-                          return builder.setPath(location).build();
+                          return inspected;
                         }));
   }
 
@@ -108,11 +109,15 @@ public final class FileInspector {
         : new CompletionException(failure);
   }
 
-  private CompletableFuture<DataFile.Builder> checkFile(FileStores.StoredFile stored, String key) {
+  private CompletableFuture<InspectedFile> checkFile(
+      FileStores.StoredFile stored, String key, String location) {
     DataFile.Builder builder = describeFile(key);
     FileRanges file = FileRanges.ofObject(stored.store(), stored.key(), footer.getByteCount());
-    return CompletableFuture.runAsync(() -> FileRules.checkDataFile(footer, file), SCAN_EXECUTOR)
-        .thenApply(unused -> builder);
+    return CompletableFuture.supplyAsync(
+            () -> FileProfile.checkForeignFile(footer, file), SCAN_EXECUTOR)
+        .thenApply(
+            profile ->
+                new InspectedFile(builder.setPath(location).build(), profile.describeDefects()));
   }
 
   private DataFile.Builder describeFile(String key) {

@@ -1,37 +1,50 @@
 package io.tablelog.jobs.importing;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.tablelog.core.schema.TableProperties.ICEBERG_SERVER_PLANNING;
 
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Committed;
+import io.tablelog.client.DurableLease;
 import io.tablelog.client.Table;
+import io.tablelog.client.TablelogException;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.TableJob;
 import io.tablelog.parquet.store.FileStores;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Adds the Parquet files below a directory to a table, in one commit, without copying them. */
+/** Adds the Parquet files below a directory to a table, in one commit. */
 public final class ImportJob extends TableJob {
   static final String OPERATION = "import";
+
+  private static final Logger LOG = LoggerFactory.getLogger(ImportJob.class);
+  private static final Duration COPY_LEASE_TIMEOUT = Duration.ofHours(1);
 
   private final FileStores stores;
   private final Supplier<ImportSource> sourceSupplier;
   private final SourceInspector inspector;
+  private final ImportMode mode;
 
   private ImportJob(
       Table table,
       FileStores stores,
       Supplier<ImportSource> sourceSupplier,
-      SourceInspector inspector) {
+      SourceInspector inspector,
+      ImportMode mode) {
     super(table, OPERATION);
+    this.mode = mode;
     this.stores = stores;
     this.sourceSupplier = sourceSupplier;
     this.inspector = inspector;
@@ -39,9 +52,9 @@ public final class ImportJob extends TableJob {
 
   /** Creates a job that lists {@code location} only if its batch is not committed. */
   public static ImportJob createJob(
-      Table table, FileStores stores, String location, SourceInspector inspector) {
+      Table table, FileStores stores, String location, SourceInspector inspector, ImportMode mode) {
     return new ImportJob(
-        table, stores, () -> ImportSource.listDirectory(stores, location), inspector);
+        table, stores, () -> ImportSource.listDirectory(stores, location), inspector, mode);
   }
 
   /**
@@ -55,7 +68,8 @@ public final class ImportJob extends TableJob {
       String tableName,
       FileStores stores,
       String location,
-      SourceInspector inspector) {
+      SourceInspector inspector,
+      ImportMode mode) {
     ImportSource source = ImportSource.listDirectory(stores, location);
     String tablePrefix = catalog.getObjectStore().getLocation(tableName) + "/";
     checkArgument(
@@ -64,7 +78,7 @@ public final class ImportJob extends TableJob {
         "Cannot import %s: it has files inside %s, the directory of the new table",
         location,
         tablePrefix);
-    return new CreatingImportJob(catalog, tableName, stores, source, inspector);
+    return new CreatingImportJob(catalog, tableName, stores, source, inspector, mode);
   }
 
   @Override
@@ -82,7 +96,7 @@ public final class ImportJob extends TableJob {
             CreatingImportJob.streamCreations(table.getCatalog(), table.getName(), writerId))
         .orElseGet(
             () ->
-                new ImportJob(table, stores, () -> source, inspector)
+                new ImportJob(table, stores, () -> source, inspector, mode)
                     .commitBatch(BatchId.of(writerId, 0)));
   }
 
@@ -96,7 +110,36 @@ public final class ImportJob extends TableJob {
 
   private JobResult importFiles(ImportSource source, BatchId batch) {
     TableDefinition definition = table.getSnapshot().getDefinition();
-    List<DataFile> files = inspector.inspectNonEmptyFiles(source, definition);
+    ImportPlan plan = ImportPlan.createPlan(inspector.inspectFiles(source, definition), mode);
+    // The property precedes the files, so that no version has them without it.
+    if (plan.needsServerPlanning()
+        && !"true".equals(definition.getProperties().get(ICEBERG_SERVER_PLANNING))) {
+      table.alterTable(SchemaChange.setProperty(ICEBERG_SERVER_PLANNING, "true"));
+    }
+    if (plan.copiedFiles().isEmpty()) {
+      return commitFiles(source, definition, plan.keptFiles(), batch);
+    }
+    DurableLease lease = table.openLease(COPY_LEASE_TIMEOUT);
+    try (lease) {
+      CopyTarget target =
+          new CopyTarget(
+              definition, table.getLocation(), table.getObjectStore(), lease.createFileAllocator());
+      return commitFiles(source, definition, plan.prepareFiles(inspector, target), batch);
+    } finally {
+      releaseLease(lease);
+    }
+  }
+
+  private void releaseLease(DurableLease lease) {
+    try {
+      table.releaseLease(lease.getId());
+    } catch (TablelogException e) {
+      LOG.warn("leaseId={} stays open until it expires: {}", lease.getId(), e.toString());
+    }
+  }
+
+  private JobResult commitFiles(
+      ImportSource source, TableDefinition definition, List<DataFile> files, BatchId batch) {
     Committed committed =
         table.importFiles(source.directory(), files, batch, requireFields(definition.getSchema()));
     inspector.discardProgress(source);

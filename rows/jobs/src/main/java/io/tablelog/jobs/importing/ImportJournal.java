@@ -64,14 +64,26 @@ final class ImportJournal implements AutoCloseable {
     return Hashing.murmur3_128().hashString(text, UTF_8).toString();
   }
 
-  Optional<DataFile> findFile(ObjectInfo object) {
+  Optional<InspectedFile> findFile(ObjectInfo object) {
     return Optional.ofNullable(encodingsByKey.get(hashText(definitionHash + object)))
-        .map(encoding -> DataFile.fromBytes(Base64.getDecoder().decode(encoding)));
+        .map(ImportJournal::decodeFile);
   }
 
-  synchronized void recordFile(ObjectInfo object, DataFile file) {
+  private static InspectedFile decodeFile(String encoding) {
+    int separator = encoding.indexOf(':');
+    Base64.Decoder decoder = Base64.getDecoder();
+    return new InspectedFile(
+        DataFile.fromBytes(decoder.decode(encoding.substring(0, separator))),
+        new String(decoder.decode(encoding.substring(separator + 1)), UTF_8));
+  }
+
+  synchronized void recordFile(ObjectInfo object, InspectedFile inspected) {
     String key = hashText(definitionHash + object);
-    String encoding = Base64.getEncoder().encodeToString(file.toBytes());
+    Base64.Encoder encoder = Base64.getEncoder();
+    String encoding =
+        encoder.encodeToString(inspected.file().toBytes())
+            + ":"
+            + encoder.encodeToString(inspected.defects().getBytes(UTF_8));
     try {
       // The leading newline ends a line that a killed process left incomplete.
       writer.write("\n" + key + " " + encoding + " " + hashText(key + encoding));

@@ -3,8 +3,10 @@ package io.tablelog.jobs.importing;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.ProgressListener;
+import io.tablelog.jobs.compaction.LocalGroupCopier;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
+import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.storage.ObjectInfo;
 import java.nio.file.Path;
 import java.time.ZoneId;
@@ -24,13 +26,19 @@ public final class ResumingInspector implements SourceInspector {
   private final Path journalDirectory;
   private final ProgressListener progress;
   private final @Nullable ZoneId timeZone;
+  private final WriterOptions writerOptions;
+  private final int copyThreadCount;
 
   /** {@code timeZone} is that of {@link FileInspector#inspectFile}. */
   public ResumingInspector(
       FileStores stores,
       Path journalDirectory,
       ProgressListener progress,
-      @Nullable ZoneId timeZone) {
+      @Nullable ZoneId timeZone,
+      WriterOptions writerOptions,
+      int maxThreadCount) {
+    this.writerOptions = writerOptions;
+    this.copyThreadCount = LocalGroupCopier.computeThreadCount(maxThreadCount);
     this.stores = stores;
     this.journalDirectory = journalDirectory;
     this.progress = progress;
@@ -38,16 +46,16 @@ public final class ResumingInspector implements SourceInspector {
   }
 
   @Override
-  public List<DataFile> inspectFiles(ImportSource source, TableDefinition definition) {
+  public List<InspectedFile> inspectFiles(ImportSource source, TableDefinition definition) {
     try (ImportJournal journal =
         new ImportJournal(getJournalPath(source), definition, source.directory(), timeZone)) {
-      List<DataFile> files = new ArrayList<>();
+      List<InspectedFile> files = new ArrayList<>();
       List<ObjectInfo> remaining = new ArrayList<>();
       for (ObjectInfo object : source.files()) {
         journal.findFile(object).ifPresentOrElse(files::add, () -> remaining.add(object));
       }
       AtomicLong completedCount = new AtomicLong(files.size());
-      Function<ObjectInfo, CompletableFuture<DataFile>> inspect =
+      Function<ObjectInfo, CompletableFuture<InspectedFile>> inspect =
           object ->
               FileInspector.inspectFile(
                       stores,
@@ -68,6 +76,20 @@ public final class ResumingInspector implements SourceInspector {
       files.addAll(Transfers.runConcurrently(remaining, FOOTER_CONCURRENCY, inspect));
       return files;
     }
+  }
+
+  @Override
+  public List<DataFile> copyFiles(List<DataFile> files, CopyTarget target) {
+    AtomicLong completedCount = new AtomicLong();
+    Function<DataFile, List<DataFile>> copyFile =
+        file -> {
+          List<DataFile> copies = target.copyFile(file, stores, writerOptions);
+          progress.reportProgress("Copying files", completedCount.incrementAndGet(), files.size());
+          return copies;
+        };
+    return Transfers.runOnThreads(files, copyThreadCount, copyFile).stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   @Override

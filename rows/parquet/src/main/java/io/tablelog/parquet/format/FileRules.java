@@ -30,7 +30,7 @@ import org.apache.parquet.format.SchemaElement;
  */
 public final class FileRules {
   /** Grows when a rule is added, which invalidates the saved results of unfinished imports. */
-  public static final int REVISION = 4;
+  public static final int REVISION = 5;
 
   private static final Set<CompressionCodec> CODECS =
       EnumSet.of(
@@ -51,7 +51,7 @@ public final class FileRules {
           Encoding.DELTA_BYTE_ARRAY);
 
   @FunctionalInterface
-  private interface ChunkRule {
+  interface ChunkRule {
     void checkChunk(LeafColumn leaf, RowGroup rowGroup) throws IOException;
   }
 
@@ -133,7 +133,7 @@ public final class FileRules {
         });
   }
 
-  private static void applyRule(ParquetFooter footer, ChunkRule rule) {
+  static void applyRule(ParquetFooter footer, ChunkRule rule) {
     for (LeafColumn leaf : LeafColumn.listLeaves(footer.getMetadata().getSchema())) {
       try {
         for (RowGroup rowGroup : footer.getMetadata().getRow_groups()) {
@@ -153,6 +153,10 @@ public final class FileRules {
     }
   }
 
+  static boolean isTwoLevelList(ParquetField field) {
+    return field.shape() == ParquetField.Shape.LIST && field.children().get(0).isRepeated();
+  }
+
   private static void checkNesting(ParquetField field, String columnName) {
     LogicalType logical = field.element().getLogicalType();
     checkArgument(
@@ -163,7 +167,7 @@ public final class FileRules {
         switch (field.shape()) {
           case SCALAR, STRUCT -> true;
           // Iceberg's readers join the two-level lists of adjacent rows.
-          case LIST -> !field.children().get(0).isRepeated();
+          case LIST -> !isTwoLevelList(field);
           case MAP -> field.element().getConverted_type() != ConvertedType.MAP_KEY_VALUE;
         };
     checkArgument(

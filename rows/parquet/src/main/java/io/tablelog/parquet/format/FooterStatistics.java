@@ -124,7 +124,7 @@ final class FooterStatistics {
     return statistics.isSetNull_count() ? statistics.getNull_count() : UNKNOWN_COUNT;
   }
 
-  private long getNanCount(Statistics statistics) {
+  long getNanCount(Statistics statistics) {
     if (type != null && !type.isFloatingPoint()) {
       return 0;
     }

@@ -82,6 +82,14 @@ public final class WriterProfile {
     return !isTablelog() && !createdBy.startsWith("DuckDB");
   }
 
+  /**
+   * Returns whether a chunk with NaN values has no {@code max_value}, has NaN as one, or counts
+   * them.
+   */
+  boolean omitsBoundsWithNan() {
+    return isTablelogDataFile() || createdBy.startsWith("parquet-mr version");
+  }
+
   /** Returns whether the writer cannot produce a string that is not valid UTF-8. */
   boolean validatesStrings() {
     return createdBy.startsWith("DuckDB");

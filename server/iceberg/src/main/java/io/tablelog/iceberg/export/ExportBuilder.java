@@ -8,6 +8,7 @@ import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.ExportSegment;
 import io.tablelog.core.format.ExportSnapshot;
+import io.tablelog.core.format.MisreadFile;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.schema.StatisticsPolicy;
 import io.tablelog.core.schema.TableDefinition;
@@ -48,9 +49,11 @@ final class ExportBuilder {
     this.statistics = selectStatistics(layout.getDefinition(), header.getFileCount());
     ExportResources resources = table.resources();
     ManifestEncoder encoder = new ManifestEncoder(layout, version, output);
-    this.recentWriter = new SegmentWriter(encoder, resources.vectors(), Runnable::run);
+    this.recentWriter =
+        new SegmentWriter(encoder, resources.vectors(), this::findRecentMisreadFile, Runnable::run);
     SegmentWriter writer =
-        new SegmentWriter(encoder, resources.vectors(), resources.threads().encoders());
+        new SegmentWriter(
+            encoder, resources.vectors(), this::findMisreadFile, resources.threads().encoders());
     this.rewriter = new SegmentRewriter(table, header, statistics, writer);
   }
 
@@ -127,6 +130,18 @@ final class ExportBuilder {
         rewriter.rewriteSegments(previous.segments(), changedIndexes, false);
     // The copy keeps the decoded entries, which the files are views of, from staying in memory.
     return finishExport(segments, FileList.of(recentFiles), previous.recentManifests());
+  }
+
+  private MisreadFile findMisreadFile(List<DataFile> files) {
+    return table
+        .resources()
+        .misreadFiles()
+        .searchFiles(files, table.getEngine().getStore(), layout.getDefinition(), header);
+  }
+
+  /** A load does not wait for the footers of appended files. The next publication reads those. */
+  private MisreadFile findRecentMisreadFile(List<DataFile> files) {
+    return findMisreadFile(files.stream().filter(file -> file.findUpload() == null).toList());
   }
 
   private Export finishExport(

@@ -12,7 +12,8 @@ public record ExportResources(
     ExportCommitter committer,
     Scheduler scheduler,
     ExportThreads threads,
-    VectorConverter vectors) {
+    VectorConverter vectors,
+    MisreadFileSearch misreadFiles) {
 
   /** Returns whether this server or a direct writer, which exports nothing, committed last. */
   public boolean isPreferredPublisher(TableState head) {

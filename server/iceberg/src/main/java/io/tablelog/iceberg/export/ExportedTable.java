@@ -3,14 +3,18 @@ package io.tablelog.iceberg.export;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.ExportReference;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.index.FilePage;
 import io.tablelog.core.index.FileSets;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.ChangesRequest;
@@ -93,6 +97,15 @@ public record ExportedTable(ExportResources resources, String name, int icebergF
 
   TableHeader readHeader(long version) {
     return getEngine().runAtVersion(version, state -> completedFuture(state.header())).join();
+  }
+
+  FilePage readFiles(long version, StatisticsSelection selection, ByteString token, int byteCount) {
+    return getEngine()
+        .runAtVersion(
+            version,
+            state ->
+                state.files().scanFiles(BoundPredicate.ALWAYS_TRUE, selection, token, byteCount))
+        .join();
   }
 
   long readTimestampMs(long version) {

@@ -105,7 +105,8 @@ final class HeadExporter {
         export
             .history()
             .retainVersions(retainedVersion, Long.MAX_VALUE)
-            .retainPartitionTypes(export.layout());
+            .retainPartitionTypes(export.layout())
+            .retainReadableSnapshots();
     LoadResponse response =
         new MetadataEncoder(export.layout(), head.getHeader(), history).writeReadOnlyTable(output);
     CompletableFuture<?> previousWrites =

@@ -1,7 +1,6 @@
 package io.tablelog.iceberg.export;
 
 import com.google.protobuf.ByteString;
-import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.ExportSegment;
@@ -182,7 +181,7 @@ final class SegmentRewriter {
     for (int byteCount = targetFileCount * ESTIMATED_FILE_BYTE_COUNT;
         ;
         byteCount = Math.min(2 * byteCount, MAX_PAGE_BYTE_COUNT)) {
-      FilePage page = readPage(selection, token, byteCount);
+      FilePage page = table.readFiles(version, selection, token, byteCount);
       List<DataFile> files =
           page.files().stream()
               .takeWhile(file -> endKey.length == 0 || file.compareToKey(endKey) < 0)
@@ -192,15 +191,5 @@ final class SegmentRewriter {
         return;
       }
     }
-  }
-
-  private FilePage readPage(StatisticsSelection selection, ByteString token, int byteCount) {
-    return table
-        .getEngine()
-        .runAtVersion(
-            version,
-            state ->
-                state.files().scanFiles(BoundPredicate.ALWAYS_TRUE, selection, token, byteCount))
-        .join();
   }
 }

@@ -5,15 +5,21 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileAttributes;
 import io.tablelog.core.format.ExportManifest;
 import io.tablelog.core.format.ExportSegment;
+import io.tablelog.core.format.MisreadFile;
 import io.tablelog.iceberg.metadata.ManifestEncoder;
 import io.tablelog.iceberg.metadata.VectorConverter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.apache.iceberg.DeleteFile;
 
 /** Writes the two manifests of a group of files, and encodes them on {@code executor}. Blocks. */
-record SegmentWriter(ManifestEncoder encoder, VectorConverter vectors, Executor executor) {
+record SegmentWriter(
+    ManifestEncoder encoder,
+    VectorConverter vectors,
+    Function<List<DataFile>, MisreadFile> findMisreadFile,
+    Executor executor) {
   /** Returns whether {@code manifest} lists exactly {@code files}, whatever their vectors. */
   static boolean hasDataFiles(ExportManifest manifest, List<DataFile> files) {
     return manifest.getFileCount() == files.size()
@@ -36,7 +42,8 @@ record SegmentWriter(ManifestEncoder encoder, VectorConverter vectors, Executor 
                   () ->
                       encoder.writeDataFiles(sortedFiles).setDigest(computeDataDigest(sortedFiles)),
                   executor)
-              .join());
+              .join()
+              .setMisreadFile(findMisreadFile.apply(sortedFiles)));
     }
     List<DataFile> filesWithVectors = VectorConverter.listFilesWithVectors(sortedFiles);
     return filesWithVectors.isEmpty()

@@ -23,7 +23,7 @@ import java.util.Optional;
 /** Keeps the base export in the store and publishes it in the log, for all servers. */
 final class SharedRegistry implements ExportRegistry {
   /** Grows with each change of the encoding that corrects a reader's result. */
-  private static final int REVISION = 1;
+  private static final int REVISION = 2;
 
   private record StoredExport(
       Export export, Map<String, Long> historyKeys, Map<String, Long> byteCounts, int revision) {}

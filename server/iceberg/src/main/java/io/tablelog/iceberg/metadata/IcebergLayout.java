@@ -1,6 +1,7 @@
 package io.tablelog.iceberg.metadata;
 
 import static io.tablelog.core.schema.Schema.ROOT_ID;
+import static io.tablelog.core.schema.TableProperties.COMMENT_PREFIX;
 
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
@@ -257,17 +258,21 @@ public final class IcebergLayout {
     };
   }
 
-  private static List<Types.NestedField> convertFields(List<Field> fields) {
+  private List<Types.NestedField> convertFields(List<Field> fields) {
     return fields.stream()
         .map(
             field ->
-                field.nullable()
-                    ? Types.NestedField.optional(field.id(), field.name(), convertType(field))
-                    : Types.NestedField.required(field.id(), field.name(), convertType(field)))
+                Types.NestedField.builder()
+                    .withId(field.id())
+                    .withName(field.name())
+                    .isOptional(field.nullable())
+                    .ofType(convertType(field))
+                    .withDoc(definition.getProperties().get(COMMENT_PREFIX + field.id()))
+                    .build())
         .toList();
   }
 
-  private static Type convertType(Field field) {
+  private Type convertType(Field field) {
     if (field.type() instanceof PrimitiveType primitive) {
       return convertPrimitive(primitive);
     } else if (field.type() instanceof DecimalType decimal) {

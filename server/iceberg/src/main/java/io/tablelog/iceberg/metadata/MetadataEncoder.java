@@ -66,7 +66,10 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
     }
     ObjectNode response = metadata.objectNode().put("metadata-location", layout.getLocation(key));
     response.set("metadata", metadata);
-    return new LoadResponse('"' + key + '"', response.toString().getBytes(UTF_8));
+    return new LoadResponse(
+        '"' + key + '"',
+        response.toString().getBytes(UTF_8),
+        MisreadFiles.applyProperty(history.getCurrent().getMisreadFile(), layout.getDefinition()));
   }
 
   /** Clients take a table with another UUID for a replacement, so this derivation is fixed. */

@@ -81,6 +81,8 @@ public record SnapshotHistory(List<ExportSnapshot> snapshots, Map<Integer, Strin
         .putTotals(TOTAL_EQ_DELETES_PROP, 0)
         .putTotals(TOTAL_FILE_SIZE_PROP, sumValues(all, ExportManifest::getByteCount))
         .setExcludesNullPartitions(all.stream().allMatch(ExportManifest::getExcludesNullPartitions))
+        .setMisreadFile(
+            MisreadFiles.findMostSevere(data.stream().map(ExportManifest::getMisreadFile)))
         .addAllImportedNullFieldIds(
             all.stream()
                 .flatMap(manifest -> manifest.getImportedNullFieldIdsList().stream())
@@ -148,6 +150,18 @@ public record SnapshotHistory(List<ExportSnapshot> snapshots, Map<Integer, Strin
       }
     }
     return retainVersions(oldestVersion, Long.MAX_VALUE);
+  }
+
+  /** Returns the newest snapshots whose files need no stricter treatment than the current ones. */
+  public SnapshotHistory retainReadableSnapshots() {
+    int severity = getCurrent().getMisreadFile().getSeverityValue();
+    long lastOmittedVersion =
+        snapshots.stream()
+            .filter(snapshot -> snapshot.getMisreadFile().getSeverityValue() > severity)
+            .mapToLong(ExportSnapshot::getVersion)
+            .max()
+            .orElse(0);
+    return retainVersions(lastOmittedVersion + 1, Long.MAX_VALUE);
   }
 
   private static boolean hasPartitionTypes(Schema schema, IcebergLayout layout) {

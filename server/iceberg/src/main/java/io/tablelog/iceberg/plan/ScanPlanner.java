@@ -4,9 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.format.RetiredNameProto;
+import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.index.FilePage;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.service.RequestContext;
 import io.tablelog.iceberg.export.ExportResources;
@@ -22,7 +25,6 @@ import java.util.function.Function;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.expressions.Expression;
-import org.apache.iceberg.expressions.ExpressionParser;
 
 /** Plans a scan from the file index, one page for each request. */
 public final class ScanPlanner {
@@ -51,7 +53,38 @@ public final class ScanPlanner {
   /** Answers a PlanTableScanRequest. */
   public CompletableFuture<byte[]> planScan(
       TableEngine engine, byte[] request, RequestContext context) {
-    return planPage(engine, ScanRequest.parsePlanRequest(request), true, context);
+    ScanRequest scan = ScanRequest.parsePlanRequest(request);
+    return scan.hasSnapshotId()
+        ? planPage(engine, scan, true, context)
+        : engine
+            .confirmHead()
+            .thenCompose(
+                head -> {
+                  checkUnambiguousHead(engine.getName(), head.getHeader());
+                  return planPage(engine, scan.withSnapshotId(head.getVersion()), true, context);
+                });
+  }
+
+  /** A request without a snapshot does not say which table and columns its client has loaded. */
+  private static void checkUnambiguousHead(String name, TableHeader head) {
+    CatalogNames.requireTable(CatalogNames.NAMESPACE, name, head.hasDefinition());
+    Schema schema = TableDefinition.fromProto(head.getDefinition()).getSchema();
+    if (head.getIncarnation() > 1
+        || head.getDefinition().getRetiredNamesList().stream()
+            .anyMatch(retired -> isReused(retired, schema))) {
+      throw new UnsupportedPlanException(
+          "A plan of table %s needs 'snapshot-id', because the table or a column has the name of an earlier one. Call useSnapshot, or set scan-planning-mode=client"
+              .formatted(name));
+    }
+  }
+
+  private static boolean isReused(RetiredNameProto retired, Schema schema) {
+    return schema.getFieldsById().values().stream()
+        .anyMatch(
+            field ->
+                field.id() != retired.getFieldId()
+                    && field.name().equalsIgnoreCase(retired.getName())
+                    && schema.getParentId(field.id()) == retired.getParentFieldId());
   }
 
   /** Answers a FetchScanTasksRequest. */
@@ -141,7 +174,8 @@ public final class ScanPlanner {
     Optional<Set<Integer>> statisticsIds = scan.findStatisticsNames().map(columns::resolveIds);
     request.getStatisticsBuilder().addAllFieldIds(statisticsIds.orElse(Set.of()));
     Expression filter =
-        FloatLiterals.rewriteFilter(ExpressionParser.fromJson(scan.getFilterJson()), columns);
+        FloatLiterals.rewriteFilter(
+            new FilterParser(layout.getSchema()).parseFilter(scan.getFilterJson()), columns);
     request
         .setResumeToken(scan.getResumeToken())
         .setPredicate(

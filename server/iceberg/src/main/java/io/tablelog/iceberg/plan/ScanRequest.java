@@ -2,6 +2,8 @@ package io.tablelog.iceberg.plan;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
@@ -9,6 +11,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.iceberg.exceptions.NoSuchPlanTaskException;
 import org.apache.iceberg.util.JsonUtil;
 
 /**
@@ -31,16 +34,19 @@ record ScanRequest(ObjectNode json) {
           "min-rows-requested",
           RESUME_TOKEN);
 
+  private static final Set<String> INCREMENTAL_FIELDS =
+      Set.of("start-snapshot-id", "end-snapshot-id");
+
   ScanRequest {
     json.forEachEntry(
-        (name, value) ->
-            checkArgument(
-                value.isNull() || SUPPORTED_FIELDS.contains(name),
-                "This catalog does not support '%s' in a plan request",
-                name));
-    checkArgument(
-        json.hasNonNull("snapshot-id"),
-        "A plan request needs 'snapshot-id', because the table may have changed since it was loaded. Call useSnapshot, or set scan-planning-mode=client");
+        (name, value) -> {
+          if (!value.isNull() && !SUPPORTED_FIELDS.contains(name)) {
+            String message = "This catalog does not support '%s' in a plan request".formatted(name);
+            throw INCREMENTAL_FIELDS.contains(name)
+                ? new UnsupportedPlanException(message)
+                : new IllegalArgumentException(message);
+          }
+        });
   }
 
   static ScanRequest parsePlanRequest(byte[] body) {
@@ -49,17 +55,31 @@ record ScanRequest(ObjectNode json) {
 
   /** Parses a FetchScanTasksRequest. */
   static ScanRequest parseTasksRequest(byte[] body) {
-    return parsePlanRequest(
-        JsonUtil.getString("plan-task", RequestBodies.parseObject(body))
-            .getBytes(StandardCharsets.UTF_8));
+    String task = JsonUtil.getString("plan-task", RequestBodies.parseObject(body));
+    try {
+      ScanRequest scan = parsePlanRequest(task.getBytes(StandardCharsets.UTF_8));
+      checkArgument(scan.hasSnapshotId() && !scan.getResumeToken().isEmpty());
+      return scan;
+    } catch (IllegalArgumentException malformed) {
+      throw new NoSuchPlanTaskException(
+          malformed, "The plan-task is not from a plan of this catalog");
+    }
+  }
+
+  boolean hasSnapshotId() {
+    return json.hasNonNull("snapshot-id");
+  }
+
+  ScanRequest withSnapshotId(long snapshotId) {
+    return new ScanRequest(json.deepCopy().put("snapshot-id", snapshotId));
   }
 
   long getSnapshotId() {
     return JsonUtil.getLong("snapshot-id", json);
   }
 
-  String getFilterJson() {
-    return json.hasNonNull("filter") ? json.get("filter").toString() : "true";
+  JsonNode getFilterJson() {
+    return json.hasNonNull("filter") ? json.get("filter") : BooleanNode.TRUE;
   }
 
   boolean isCaseSensitive() {

@@ -1,0 +1,185 @@
+package io.tablelog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tablelog.client.Append;
+import io.tablelog.client.Table;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.Value;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+import org.apache.iceberg.util.JsonUtil;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Sends the requests of the REST specification that Iceberg's Java client does not send. */
+final class IcebergProtocolTest extends ServerFixture {
+  private final HttpClient http = HttpClient.newHttpClient();
+  private TableServer server;
+  private Table table;
+
+  @BeforeEach
+  void createTable() throws IOException {
+    server = startServer(configureServer());
+    table = openClient(server).createTable(TABLE, DEFINITION);
+    try (Append append = table.beginAppend()) {
+      for (String tag : List.of("a", "b", "c")) {
+        append.addFile(
+            DataFile.builder()
+                .setPath(append.getFileAllocator().allocatePath())
+                .setByteCount(100)
+                .setRowCount(100)
+                .addPartitionValue(2, Value.ofString(tag))
+                .build());
+      }
+      append.commitWithoutBatchId();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      a   | {"type": "lt", "left": {"type": "reference", "name": "tag"}, "right": "b"}
+      c   | {"type": "lt", "left": {"type": "literal", "value": "b"}, "right": {"type": "reference", "id": 2}}
+      a c | {"type": "in", "child": {"type": "reference", "id": 2}, "values": {"type": "literals", "data-type": "string", "values": ["a", "c"]}}
+      b   | {"type": "not", "child": {"type": "or", "left": {"type": "is-null", "child": {"type": "reference", "id": 2}}, "right": {"type": "not-eq", "term": "tag", "value": "b"}}}
+      """)
+  void plansTheHeadWithEachPredicateForm(String expectedTags, String filter) {
+    JsonNode plan = parseBody(callTable("POST", "/plan", "{\"filter\": " + filter + "}"));
+
+    assertThat(plan.findValues("partition"))
+        .extracting(partition -> partition.get(0).asText())
+        .containsExactly(expectedTags.split(" "));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      406 | UnsupportedOperationException | POST   | /plan        | {"start-snapshot-id": 1}
+      406 | UnsupportedOperationException | POST   | /plan        | {"snapshot-id": 1, "end-snapshot-id": 1}
+      406 | UnsupportedOperationException | POST   | /plan        | {"filter": {"type": "eq", "left": "tag", "right": "a"}}
+      400 | BadRequestException           | POST   | /plan        | {"filter": {"type": "is-null", "child": {"type": "reference", "id": 9}}}
+      404 | NoSuchPlanTaskException       | POST   | /tasks       | {"plan-task": "x"}
+      404 | NoSuchPlanIdException         | GET    | /plan/x      | ''
+      404 | NoSuchPlanIdException         | DELETE | /plan/x      | ''
+      400 | BadRequestException           | GET    | ?snapshots=x | ''
+      """)
+  void returnsTheSpecifiedError(
+      int status, String type, String method, String suffix, String body) {
+    HttpResponse<String> response = callTable(method, suffix, body);
+
+    assertThat(response.statusCode()).isEqualTo(status);
+    assertThat(parseBody(response).at("/error/type").asText()).isEqualTo(type);
+  }
+
+  @Test
+  void refusesAPlanOfTheHeadAfterAColumnNameIsReused() {
+    table.alterTable(SchemaChange.renameColumn("id", "key"));
+    assertThat(callTable("POST", "/plan", "{}").statusCode()).isEqualTo(200);
+
+    table.alterTable(SchemaChange.addColumn("id", PrimitiveType.INT));
+    assertThat(callTable("POST", "/plan", "{}").statusCode()).isEqualTo(406);
+  }
+
+  @Test
+  void answersHeadAndGetAlike() {
+    List<String> suffixes = List.of("", ":v1", ":v9", ":20000101000000000", "_missing");
+
+    assertThat(suffixes)
+        .extracting(suffix -> callTable("GET", suffix, "").statusCode())
+        .containsExactly(200, 200, 404, 404, 404);
+    assertThat(suffixes)
+        .extracting(suffix -> callTable("HEAD", suffix, "").statusCode())
+        .containsExactly(204, 204, 404, 404, 404);
+  }
+
+  @Test
+  void loadsOnlyReferencedSnapshotsOnRequest() {
+    assertThat(
+            parseBody(callTable("GET", "?snapshots=all", ""))
+                .at("/metadata/snapshots")
+                .findValuesAsText("snapshot-id"))
+        .containsExactly("1", "2");
+    assertThat(
+            parseBody(callTable("GET", "?snapshots=refs", ""))
+                .at("/metadata/snapshots")
+                .findValuesAsText("snapshot-id"))
+        .containsExactly("2");
+  }
+
+  @Test
+  void exportsColumnComments() {
+    table.alterTable(SchemaChange.setProperty("comment.2", "The campaign"));
+
+    assertThat(parseBody(callTable("GET", "", "")).findParents("doc"))
+        .singleElement()
+        .returns("tag", field -> field.get("name").asText())
+        .returns("The campaign", field -> field.get("doc").asText());
+  }
+
+  @Test
+  void requiresServerPlanningOnlyOfJavaClients() {
+    table.alterTable(SchemaChange.setProperty("iceberg.server-planning", "true"));
+    String header = "X-Client-Version";
+
+    assertThat(callTable("GET", "", "", header, "Apache Iceberg 1.11.0 (commit 0)").body())
+        .contains("\"scan-planning-mode\":\"server\"");
+    assertThat(callTable("GET", "", "", header, "Apache Iceberg 1.10.1 (commit 0)").body())
+        .contains("BadRequestException", "X-Tablelog-Accept-All-Files");
+    assertThat(
+            List.of(
+                callTable("GET", "", "", header, "PyIceberg 0.11.1"),
+                callTable(
+                    "GET",
+                    "",
+                    "",
+                    header,
+                    "Apache Iceberg 1.10.1",
+                    "X-Tablelog-Accept-All-Files",
+                    "true")))
+        .allSatisfy(
+            response ->
+                assertThat(response.body())
+                    .contains("metadata-location")
+                    .doesNotContain("scan-planning-mode"));
+  }
+
+  @Test
+  void exportsMisreadFilesToAnotherCatalogOnlyOnRequest() {
+    table.alterTable(
+        SchemaChange.setProperty("iceberg.server-planning", "true"),
+        SchemaChange.setProperty("retention", "36500d"));
+
+    assertThat(callTable("POST", "/export", "").body()).contains("compact --all");
+    assertThat(table.getObjectStore().listObjects("iceberg/", "").join().objects()).isEmpty();
+    assertThat(callTable("POST", "/export", "", "X-Tablelog-Accept-All-Files", "true").statusCode())
+        .isEqualTo(200);
+  }
+
+  private HttpResponse<String> callTable(
+      String method, String suffix, String body, String... headers) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(
+                server
+                    .getHttpUri()
+                    .resolve("/iceberg/v1/namespaces/default/tables/" + TABLE + suffix))
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    return sendRequest(http, headers.length == 0 ? request : request.headers(headers));
+  }
+
+  private static JsonNode parseBody(HttpResponse<String> response) {
+    return JsonUtil.parse(response.body(), node -> node);
+  }
+}
