@@ -81,6 +81,10 @@ public final class Append implements TableWrite {
     var unused = commit.close();
   }
 
+  void cancelAdditions(Collection<DataFile> files) {
+    commit.cancelAdditions(files);
+  }
+
   /** An append reads nothing, so its read version only bounds the versions of its predecessors. */
   CompletableFuture<Committed> commitGroup(List<GroupedBatch> members) {
     return Futures.recoverFailure(

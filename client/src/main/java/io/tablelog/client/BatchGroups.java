@@ -1,5 +1,7 @@
 package io.tablelog.client;
 
+import io.tablelog.core.file.DataFile;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -10,6 +12,11 @@ public final class BatchGroups {
   /** Returns an id for a batch without one. {@code uniqueName} belongs to one table handle. */
   public static BatchId generateBatchId(String uniqueName, long batchNumber) {
     return BatchId.generateBatchId(uniqueName, batchNumber);
+  }
+
+  /** Withdraws files of {@code append}, such as those of a group that was refused. */
+  public static void cancelAdditions(Append append, Collection<DataFile> files) {
+    append.cancelAdditions(files);
   }
 
   /** Like {@link AsyncTransaction#commitGroup}, but it needs no lease of its own. */

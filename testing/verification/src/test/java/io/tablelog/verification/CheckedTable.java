@@ -72,6 +72,11 @@ final class CheckedTable {
                         first -> new CheckedTable(cluster, client, table, first.getIncarnation())));
   }
 
+  static CompletableFuture<CheckedTable> loadUpgradedTable(Cluster cluster, Cluster.Client client) {
+    return loadTable(cluster, client)
+        .thenCompose(loaded -> loaded.table.upgradeFormat().thenApply(unused -> loaded));
+  }
+
   /** Returns a checker for a replacement, whose batch may also be that of any earlier creation. */
   CheckedTable createReplacementChecker() {
     CheckedTable checker = new CheckedTable(cluster, client, table, incarnation);

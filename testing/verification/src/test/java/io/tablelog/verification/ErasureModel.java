@@ -7,6 +7,7 @@ import io.tablelog.core.file.FileRedaction;
 import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.FileSet;
+import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.log.LogFile;
@@ -178,6 +179,10 @@ final class ErasureModel {
             object.getRecordsCount());
     for (Entry entry : file.getEntries()) {
       content.addAll(List.of(entry.getVersion(), entry.getBatch(), entry.getSourceId()));
+      for (GroupMember member : entry.getMembersList()) {
+        String name = member.getOperation().replaceFirst(":.*", "");
+        content.add(object.hasRedaction() ? member : member.toBuilder().setOperation(name).build());
+      }
       for (FileSet files : List.of(entry.getData().getAdded(), entry.getData().getRemoved())) {
         content.add(stored.readFiles(files).stream().map(DataFile::computeHash).sorted().toList());
       }

@@ -50,6 +50,7 @@ record FinalChecks(Simulation simulation, FaultInjector faults) {
                 .thenCompose(rerun -> rerun.commitBatch(version.batch())));
       }
     }
+    checkMembers(cluster, table);
     Verification verification = loop.awaitResult(cluster.verifyTable(client));
     loop.checkInvariant(
         verification.problems().stream()
@@ -66,6 +67,13 @@ record FinalChecks(Simulation simulation, FaultInjector faults) {
     }
     loop.awaitResult(client.catalog().close());
     client.node().crashNode();
+  }
+
+  private static void checkMembers(Cluster cluster, CheckedTable table) {
+    List<BatchId> members = cluster.model.listMembers(table.incarnation);
+    for (int sample = 0; sample < Math.min(SAMPLE_COUNT, members.size()); sample++) {
+      cluster.loop.awaitResult(table.checkBatchLookup(cluster.loop.drawElement(members)));
+    }
   }
 
   private void checkErasure(Cluster cluster) {
@@ -92,6 +100,7 @@ record FinalChecks(Simulation simulation, FaultInjector faults) {
         loop.awaitResult(CheckedTable.loadTable(cluster, cluster.startClient("recovery", false)));
     loop.awaitResult(table.planScan(RowFilter.ALL, Duration.ZERO));
     loop.awaitResult(table.planScan(RowFilter.matchIds(0, 10), Duration.ZERO));
+    checkMembers(cluster, table);
     for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
       long number = loop.random.nextLong(table.incarnation, cluster.model.getHead().number()) + 1;
       BatchId batch = cluster.model.getVersion(number).batch();

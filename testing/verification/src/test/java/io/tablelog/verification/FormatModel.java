@@ -3,12 +3,16 @@ package io.tablelog.verification;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Checks that a release of format version 1 can replay the log up to the upgrade, and no further.
  */
 final class FormatModel {
   private final EventLoop loop;
+  private final Set<String> readerFeatures = new HashSet<>();
 
   /** The last version that was committed in format version 1. */
   private long lastOldVersion = Long.MAX_VALUE;
@@ -26,7 +30,15 @@ final class FormatModel {
   }
 
   void applyRecord(LogRecord record, long headVersion) {
-    if (record.hasUpgradeFormat()) {
+    List<String> addedFeatures = record.getUpgradeFormat().getReaderFeaturesList();
+    loop.checkInvariant(
+        addedFeatures.isEmpty() || (isUpgraded() && readerFeatures.addAll(addedFeatures)),
+        "a feature was added twice, or before the upgrade",
+        addedFeatures);
+    loop.checkInvariant(
+        record.getEntry().getMembersCount() == 0 || readerFeatures.contains("batch-groups"),
+        "a group precedes its feature");
+    if (record.hasUpgradeFormat() && addedFeatures.isEmpty()) {
       loop.checkInvariant(!isUpgraded(), "the table was upgraded twice", headVersion);
       lastOldVersion = headVersion;
     }
@@ -42,7 +54,8 @@ final class FormatModel {
   /** Checks an object whose records have been applied. */
   void checkObject(LogObject object) {
     loop.checkInvariant(
-        object.getFormatVersion() == (isUpgraded() ? 2 : 0),
+        object.getFormatVersion() == (isUpgraded() ? 2 : 0)
+            && object.getReaderFeaturesList().containsAll(readerFeatures),
         "a log object has the wrong format version",
         object.getSequence());
   }

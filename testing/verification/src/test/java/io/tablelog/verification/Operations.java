@@ -69,9 +69,9 @@ final class Operations {
 
   CompletableFuture<?> runOperation(Kind kind, BatchId batch) {
     return switch (kind) {
-      case APPEND -> table.appendRows(batch, drawRows());
+      case APPEND -> table.appendRows(batch, drawRows(loop));
       case APPEND_UNDER_DURABLE_LEASE -> appendUnderDurableLease(batch);
-      case MERGE -> rewriteRows(RewriteJob.Plan.createMerge(drawFilter(), drawRow()), batch);
+      case MERGE -> rewriteRows(RewriteJob.Plan.createMerge(drawFilter(), drawRow(loop)), batch);
       case DELETE -> rewriteRows(RewriteJob.Plan.createDeletion(drawFilter()), batch);
       case SUMMARIZE ->
           rewriteRows(RewriteJob.Plan.createSummary(drawFilter(), drawId(), drawTag()), batch);
@@ -156,7 +156,7 @@ final class Operations {
         .thenCompose(
             lease ->
                 table
-                    .writeFiles(lease.createFileAllocator(), drawRows())
+                    .writeFiles(lease.createFileAllocator(), drawRows(loop))
                     .whenComplete((files, failure) -> lease.close()))
         .thenCompose(
             files ->
@@ -323,12 +323,13 @@ final class Operations {
     return loop.drawElement(List.of(RowFilter.ALL, ids, tag, tag, tag.intersectFilter(ids)));
   }
 
-  private List<Row> drawRows() {
-    return Stream.generate(this::drawRow).limit(loop.random.nextInt(1, 5)).toList();
+  static List<Row> drawRows(EventLoop loop) {
+    return Stream.generate(() -> drawRow(loop)).limit(loop.random.nextInt(1, 5)).toList();
   }
 
-  private Row drawRow() {
-    return new Row(drawId(), drawTag(), loop.random.nextInt(1000));
+  private static Row drawRow(EventLoop loop) {
+    return new Row(
+        loop.random.nextInt(ID_COUNT), loop.drawElement(TAGS), loop.random.nextInt(1000));
   }
 
   private long drawId() {

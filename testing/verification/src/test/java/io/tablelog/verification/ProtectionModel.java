@@ -70,6 +70,10 @@ final class ProtectionModel {
     return exportsByDirectory.values().stream().mapToInt(ExportModel::getGeneration).sum();
   }
 
+  boolean isLeaseOpen(long leaseId) {
+    return openLeases.containsKey(leaseId);
+  }
+
   int countOpenLeases() {
     return openLeases.size();
   }
@@ -202,7 +206,7 @@ final class ProtectionModel {
     openLeases.put(leaseId, lease);
   }
 
-  private void renewLease(long leaseId) {
+  void renewLease(long leaseId) {
     Lease lease = openLeases.get(leaseId);
     loop.checkInvariant(lease != null, "a record uses a closed lease", leaseId);
     if (lease != null) {

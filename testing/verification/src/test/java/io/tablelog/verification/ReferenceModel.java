@@ -4,10 +4,12 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.tablelog.client.BatchId;
+import io.tablelog.client.PreviousBatch;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.format.InboxReceipt;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
@@ -46,6 +48,21 @@ final class ReferenceModel {
       String operation,
       long parentNumber,
       Intent intent) {
+    /** Returns this version as the commit of one member of its group. */
+    Version selectMember(BatchId member, Intent memberIntent) {
+      return new Version(
+          number,
+          commitNanos,
+          incarnation,
+          definitionVersion,
+          files,
+          rows,
+          member,
+          memberIntent.operation,
+          parentNumber,
+          memberIntent);
+    }
+
     Set<String> getPaths() {
       return files.keySet();
     }
@@ -89,6 +106,7 @@ final class ReferenceModel {
   final ProtectionModel protection;
   final FormatModel format;
   final ErasureModel erasure;
+  final GroupModel groups;
   private final EventLoop loop;
   private final StoredTable stored;
   private final FileModel fileModel;
@@ -102,6 +120,7 @@ final class ReferenceModel {
 
   private final Map<String, Intent> intents = new HashMap<>();
 
+  private final List<Version> memberCommits = new ArrayList<>();
   private final List<Stamp> stamps = new ArrayList<>();
   private final Set<Long> receiptIds = new HashSet<>();
   private long sequence;
@@ -111,6 +130,7 @@ final class ReferenceModel {
     this.loop = loop;
     this.stored = new StoredTable(storage);
     this.protection = new ProtectionModel(loop, stored, versions);
+    this.groups = new GroupModel(loop, protection);
     this.format = new FormatModel(loop);
     this.fileModel = new FileModel(loop, stored, protection, format);
     this.erasure = new ErasureModel(loop, storage, stored, versions);
@@ -191,6 +211,21 @@ final class ReferenceModel {
         .mapToLong(BatchKey::batchNumber)
         .max()
         .orElse(-1);
+  }
+
+  PreviousBatch findHighestBatch(long incarnation, String writerId) {
+    long number = findLastBatchNumber(incarnation, writerId);
+    return number < 0
+        ? PreviousBatch.NONE
+        : PreviousBatch.of(findBatch(incarnation, BatchId.of(writerId, number)).batch());
+  }
+
+  /** Returns the batches that groups have committed in {@code incarnation}. */
+  List<BatchId> listMembers(long incarnation) {
+    return memberCommits.stream()
+        .filter(commit -> commit.incarnation() == incarnation)
+        .map(Version::batch)
+        .toList();
   }
 
   private long getBatchScope(long incarnation) {
@@ -277,7 +312,7 @@ final class ReferenceModel {
     Map<String, FileRows> files = new HashMap<>(entry.hasDrop() ? Map.of() : before.files());
     List<Row> rows = entry.hasDrop() ? List.of() : before.rows();
     if (entry.hasData()) {
-      rows = applyDataChange(entry.getData(), intent, files);
+      rows = applyDataChange(entry, intent, files);
     }
     BatchId batch =
         new BatchId(
@@ -300,17 +335,31 @@ final class ReferenceModel {
     if (entry.hasDrop() && version.operation().equals("replace")) {
       firstIncarnations.put(number + 1, getBatchScope(before.incarnation()));
     }
-    BatchKey key =
-        new BatchKey(
-            getBatchScope(entry.getBatch().getIncarnation()),
-            batch.writerId(),
-            batch.batchNumber());
+    addBatch(entry.getBatch().getIncarnation(), version);
+    for (GroupMember member : entry.getMembersList()) {
+      Version commit =
+          version.selectMember(
+              new BatchId(member.getWriterId(), member.getBatchNumber(), member.getSourceId()),
+              intents.get(member.getOperation()));
+      addBatch(version.incarnation(), commit);
+      groups.applyMember(member, commit.intent());
+      memberCommits.add(commit);
+    }
+  }
+
+  private void addBatch(long incarnation, Version version) {
+    BatchId batch = version.batch();
+    if (groups.hasPredecessor(version.intent())) {
+      groups.checkPredecessor(version.intent(), findHighestBatch(incarnation, batch.writerId()));
+    }
+    BatchKey key = new BatchKey(getBatchScope(incarnation), batch.writerId(), batch.batchNumber());
     loop.checkInvariant(
         versionsByBatch.put(key, version) == null, "P3: a batch was committed twice", key);
   }
 
   /** Updates {@code files}, and returns the rows that a serial execution gives. */
-  private List<Row> applyDataChange(DataChange change, Intent intent, Map<String, FileRows> files) {
+  private List<Row> applyDataChange(Entry entry, Intent intent, Map<String, FileRows> files) {
+    DataChange change = entry.getData();
     boolean restores = change.getKind() == DataChange.Kind.RESTORE;
     List<Row> addedRows = listRows(fileModel.applyChange(change, versions.size(), files));
     List<Row> expectedRows;
@@ -322,6 +371,9 @@ final class ReferenceModel {
       expectedRows = getHead().rows();
     } else {
       expectedRows = Lists.newArrayList(Iterables.concat(getHead().rows(), addedRows));
+    }
+    for (GroupMember member : entry.getMembersList()) {
+      expectedRows = intents.get(member.getOperation()).transaction.apply(expectedRows);
     }
     loop.checkInvariant(
         HashMultiset.create(listRows(files.values())).equals(HashMultiset.create(expectedRows)),

@@ -37,9 +37,13 @@ final class Simulation {
   private final Map<Node, Runnable> starters = new LinkedHashMap<>();
 
   private final List<Node> busyClients = new ArrayList<>();
+  private final Map<String, Sequencer> sequencersByName = new LinkedHashMap<>();
+  private final boolean hasGroups;
   private boolean running = true;
 
-  Simulation(long seed) {
+  /** With {@code hasGroups}, streams and sequencers run too, so the seed gives other events. */
+  Simulation(long seed, boolean hasGroups) {
+    this.hasGroups = hasGroups;
     cluster = new Cluster(seed);
     loop = cluster.loop;
     cluster.resetsConnectionsOnCrash = seed % 2 == 0;
@@ -75,6 +79,9 @@ final class Simulation {
     for (int index = 0; index < settings.cleanerCount(); index++) {
       startClient("cleaner-" + index, UnaryOperator::identity, client -> () -> runCleanup(client));
     }
+    if (hasGroups) {
+      startStreams();
+    }
     faults.startFaults();
     loop.advanceTime(settings.tick().multipliedBy(settings.tickCount()));
     running = false;
@@ -107,8 +114,32 @@ final class Simulation {
 
   /** Starts a second process for a paused client, as a job scheduler does. Both continue. */
   void duplicateProcess(Node paused) {
-    if (busyClients.contains(paused) && starters.size() < 14) {
+    if (busyClients.contains(paused) && starters.size() < (hasGroups ? 22 : 14)) {
       starters.get(paused).run();
+    }
+  }
+
+  Sequencer drawSequencer() {
+    return loop.drawElement(List.copyOf(sequencersByName.values()));
+  }
+
+  private void startStreams() {
+    for (int index = loop.random.nextInt(3); index >= 0; index--) {
+      startClient(
+          "sequencer-" + index,
+          () -> Sequencer.AdminService::new,
+          client -> {
+            Sequencer sequencer = new Sequencer(this, client);
+            sequencersByName.put(client.node().name, sequencer);
+            return sequencer::runStep;
+          });
+    }
+    for (int index = loop.random.nextInt(1, 5); index >= 0; index--) {
+      String writerId = "stream-" + index;
+      startClient(
+          writerId,
+          () -> service -> new RestrictedService(cluster, writerId, service),
+          client -> new UpsertStream(this, client)::runStep);
     }
   }
 

@@ -10,7 +10,8 @@ import java.util.stream.LongStream;
 
 /**
  * Runs a range of seeds on all cores. Arguments: the first seed and the number of seeds. The system
- * property {@code simulation.overload} selects {@link OverloadSimulation}.
+ * property {@code simulation.overload} selects {@link OverloadSimulation}, and {@code
+ * simulation.groups} adds streams and sequencers.
  */
 public final class SimulationRunner {
   private static final int REPORTED_FAILURE_COUNT = 15;
@@ -64,7 +65,8 @@ public final class SimulationRunner {
           .runSimulation()
           .cluster;
     }
-    Simulation simulation = new Simulation(seed).runSimulation();
+    Simulation simulation =
+        new Simulation(seed, Boolean.getBoolean("simulation.groups")).runSimulation();
     statistics.addAll(simulation.statistics);
     return simulation.cluster;
   }

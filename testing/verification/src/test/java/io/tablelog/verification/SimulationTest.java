@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   private static final int SEED_COUNT = 600;
+  private static final int GROUP_SEED_COUNT = 60;
 
   @Test
   void keepsThePromisesOnFixedSeeds() {
@@ -36,6 +37,27 @@ class SimulationTest {
             "LeaseClosedException",
             "TableDroppedException",
             "VersionExpiredException");
+  }
+
+  @Test
+  void keepsThePromisesWithGroups() {
+    Multiset<String> statistics = TreeMultiset.create();
+    LongStream.range(0, GROUP_SEED_COUNT)
+        .parallel()
+        .mapToObj(seed -> runSeed(seed, /* hasGroups= */ true).statistics)
+        .toList()
+        .forEach(statistics::addAll);
+
+    assertThat(statistics)
+        .contains(
+            "groups",
+            "refused groups",
+            "denied members",
+            "undecided members",
+            "stream reruns",
+            "PredecessorException");
+    assertThat(runSeed(0, /* hasGroups= */ true).cluster.loop.getTraceHash())
+        .isEqualTo(runSeed(0, /* hasGroups= */ true).cluster.loop.getTraceHash());
   }
 
   /** Each of these seeds once failed. The journal says why. */
@@ -74,8 +96,12 @@ class SimulationTest {
   }
 
   private static Simulation runSeed(long seed) {
+    return runSeed(seed, /* hasGroups= */ false);
+  }
+
+  private static Simulation runSeed(long seed, boolean hasGroups) {
     try {
-      return new Simulation(seed).runSimulation();
+      return new Simulation(seed, hasGroups).runSimulation();
     } catch (AssertionError | RuntimeException failure) {
       throw new AssertionError("seed " + seed + ": " + failure.getMessage(), failure);
     }

@@ -1,0 +1,73 @@
+package io.tablelog.verification;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.message.TokenPrincipals;
+import io.tablelog.core.service.Caller;
+import io.tablelog.core.service.RequestContext;
+import io.tablelog.core.service.Right;
+import io.tablelog.core.service.TableRequest;
+import io.tablelog.core.service.TableService;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** A process that commits the batches of streams in groups. Several run at once. */
+final class Sequencer {
+  /** Sends requests with the admin right, which members of other principals need. */
+  record AdminService(TableService service) implements TableService {
+    @Override
+    public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
+      Caller caller =
+          new Caller(
+              "sequencer",
+              Map.of(Cluster.TABLE, Right.ADMIN),
+              TokenPrincipals.getDefaultInstance());
+      return service.sendRequest(request.editCommit(caller::authorizeRequest), context);
+    }
+  }
+
+  final Cluster.Client client;
+  private final Simulation simulation;
+  private final Cluster cluster;
+  private final List<StreamBatch> queue = new ArrayList<>();
+  private CheckedTable table;
+
+  Sequencer(Simulation simulation, Cluster.Client client) {
+    this.simulation = simulation;
+    this.cluster = simulation.cluster;
+    this.client = client;
+  }
+
+  void enqueueBatch(StreamBatch batch) {
+    queue.add(batch);
+  }
+
+  CompletableFuture<Void> runStep() {
+    return loadTable()
+        .thenCompose(unused -> client.node().completeAfter(Duration.ofSeconds(1)))
+        .thenCompose(
+            unused -> {
+              queue.removeIf(batch -> batch.incarnation() != table.incarnation);
+              return CompletableFuture.allOf(
+                  new GroupCommit(simulation, table, takeBatches(true)).commitAppends(),
+                  new GroupCommit(simulation, table, takeBatches(false)).commitUpserts());
+            });
+  }
+
+  private CompletableFuture<Void> loadTable() {
+    return table != null && table.incarnation == cluster.model.getHead().incarnation()
+        ? completedFuture(null)
+        : CheckedTable.loadUpgradedTable(cluster, client).thenAccept(loaded -> table = loaded);
+  }
+
+  /** The batches that stay in the queue may be overtaken, or be refused by another sequencer. */
+  private List<StreamBatch> takeBatches(boolean isAppend) {
+    List<StreamBatch> taken = new ArrayList<>();
+    queue.removeIf(
+        batch -> batch.isAppend() == isAppend && cluster.loop.drawChance(0.7) && taken.add(batch));
+    return taken;
+  }
+}
