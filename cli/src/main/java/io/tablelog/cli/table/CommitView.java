@@ -1,5 +1,6 @@
 package io.tablelog.cli.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.FileTotals;
 import io.tablelog.client.HistoryEntry;
@@ -21,7 +22,8 @@ record CommitView(
     @Nullable String principal,
     FileTotals added,
     FileTotals removed,
-    @Nullable String schema) {
+    @Nullable String schema,
+ @JsonInclude(JsonInclude.Include.NON_EMPTY) List<MemberView> members) {
   static final List<String> HEADER =
       List.of(
           "version",
@@ -50,7 +52,8 @@ record CommitView(
         entry.principal().isEmpty() ? null : entry.principal(),
         entry.added(),
         entry.removed(),
-        entry.definition().map(definition -> definition.getSchema().toString()).orElse(null));
+        entry.definition().map(definition -> definition.getSchema().toString()).orElse(null),
+ entry.members().stream().map(MemberView::describeMember).toList());
   }
 
   List<Object> toCells() {
@@ -58,7 +61,7 @@ record CommitView(
         version,
         timestamp,
         operation,
-        replaceNull(writerId),
+        members.isEmpty() ? replaceNull(writerId) : "(group of %s)".formatted(members.size()),
         replaceNull(batch),
         added.fileCount(),
         removed.fileCount(),
@@ -67,7 +70,7 @@ record CommitView(
         replaceNull(principal));
   }
 
-  private static Object replaceNull(@Nullable Object value) {
+  static Object replaceNull(@Nullable Object value) {
     return value == null ? "" : value;
   }
 }

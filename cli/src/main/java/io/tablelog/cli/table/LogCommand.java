@@ -59,6 +59,10 @@ public final class LogCommand {
       printOptionalField("Source id", commit.sourceId());
       printOptionalField("Principal", commit.principal());
       printOptionalField("Schema", commit.schema());
+      if (!commit.members().isEmpty()) {
+        getConsole().printLine("");
+        getConsole().printTable(MemberView.HEADER, commit.members().stream().map(MemberView::toCells).iterator());
+      }
       List<List<Object>> rows = change.toRows();
       if (!rows.isEmpty()) {
         getConsole().printLine("");
