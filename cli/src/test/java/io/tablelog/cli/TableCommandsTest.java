@@ -3,7 +3,11 @@ package io.tablelog.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tablelog.client.Append;
+import io.tablelog.client.BatchGroups;
+import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.GroupedBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,6 +129,27 @@ class TableCommandsTest {
     assertThat(runner.runText("changes", "t", "--from", "1", "--where", "tag = 'b'"))
         .hasLineCount(3);
     runner.runFailure(2, "changes", "t", "--from", "4");
+  }
+
+  @Test
+  void showsTheMembersOfAGroup() {
+    try (Catalog catalog = Catalog.openWarehouse(directory.resolve("warehouse").toString());
+        Append append = catalog.loadTable("t").beginAppend()) {
+      BatchId batch = BatchId.of("stream", 7).withSourceId("offsets 0-9");
+      BatchGroups.commitAppend(
+              append,
+              List.of(
+                  GroupedBatch.of(batch, "append"),
+                  GroupedBatch.of(BatchId.of("other", 1), "append")))
+          .join();
+    }
+
+    assertThat(runner.runText("history", "t")).contains("(group of 2)");
+    assertThat(runner.runJson("history", "t").at("/3/members/0/batch").asLong()).isEqualTo(7);
+    assertThat(runner.runJson("history", "t").get(2).has("members")).isFalse();
+    assertThat(runner.runText("log", "show", "t", "4")).contains("stream", "offsets 0-9", "other");
+    assertThat(runner.runJson("log", "show", "t", "4").get("members")).hasSize(2);
+    runner.runText("verify", "t");
   }
 
   @Test

@@ -33,8 +33,9 @@ public final class GroupRefusedException extends CommitRefusedException {
   /**
    * Returns, for each other member that cannot be in the group, the exception of a single commit. A
    * refusal also holds for the member's copies in other groups, unless its {@linkplain
-   * PredecessorException#isMissing predecessor is missing}. A member that collides with an earlier
-   * one has an unknown outcome, which a later group decides.
+   * PredecessorException#isMissing predecessor is missing}. A rejection as invalid or unauthorized
+   * holds only for one copy of the request. A member that collides with an earlier one has an
+   * unknown outcome, which a later group decides.
    */
   public Map<Integer, RuntimeException> getFailures() {
     return failures;

@@ -23,7 +23,7 @@ record CommitView(
     FileTotals added,
     FileTotals removed,
     @Nullable String schema,
- @JsonInclude(JsonInclude.Include.NON_EMPTY) List<MemberView> members) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<MemberView> members) {
   static final List<String> HEADER =
       List.of(
           "version",
@@ -53,7 +53,7 @@ record CommitView(
         entry.added(),
         entry.removed(),
         entry.definition().map(definition -> definition.getSchema().toString()).orElse(null),
- entry.members().stream().map(MemberView::describeMember).toList());
+        entry.members().stream().map(MemberView::describeMember).toList());
   }
 
   List<Object> toCells() {

@@ -61,7 +61,9 @@ public final class LogCommand {
       printOptionalField("Schema", commit.schema());
       if (!commit.members().isEmpty()) {
         getConsole().printLine("");
-        getConsole().printTable(MemberView.HEADER, commit.members().stream().map(MemberView::toCells).iterator());
+        getConsole()
+            .printTable(
+                MemberView.HEADER, commit.members().stream().map(MemberView::toCells).iterator());
       }
       List<List<Object>> rows = change.toRows();
       if (!rows.isEmpty()) {

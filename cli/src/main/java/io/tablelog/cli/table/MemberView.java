@@ -29,6 +29,11 @@ record MemberView(
   }
 
   List<Object> toCells() {
-    return List.of(operation, replaceNull(writerId), replaceNull(batch), replaceNull(sourceId), replaceNull(principal));
+    return List.of(
+        operation,
+        replaceNull(writerId),
+        replaceNull(batch),
+        replaceNull(sourceId),
+        replaceNull(principal));
   }
 }
