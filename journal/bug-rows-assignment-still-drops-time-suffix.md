@@ -6,3 +6,5 @@
 - **Fix:** `ConstantCasts` checks the literals of `CASE`, `if`, `coalesce`, `greatest`, `least` and date differences. `AssignedTexts` checks a string at any depth of the column's type. Arguments of other functions, and explicit casts of anything but a literal, follow DuckDB's rules.
 - **Cost:** A string that is assigned to a type with dates or times is also matched with regular expressions.
 - **Test:** `ImplicitCastTest.refusesMisreadTimeTextInEveryCast`
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

@@ -6,3 +6,5 @@
 - **Fix:** A literal zone follows the same rule, for a time in January. `CET` therefore still includes its daylight time here.
 - **Cost:** `CST` and `IST` are refused as ambiguous.
 - **Test:** `ImplicitCastTest.refusesMisreadZoneArgument`
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

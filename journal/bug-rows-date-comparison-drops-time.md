@@ -9,3 +9,5 @@ A model tester reported the lead, and the test below showed it.
 **Fix.** `ComparisonRules` refuses such a string in a job's condition unless its time is midnight. Queries keep DuckDB's rule.
 
 **Test.** `NumberConversionTest.refusesComparisonThatWouldDropTimeOfDay`.
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

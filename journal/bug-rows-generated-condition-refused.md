@@ -6,3 +6,5 @@
 - **Fix:** `0`, and `1` under `AND`, are accepted at any position.
 - **Cost:** None.
 - **Test:** `ImplicitCastTest.acceptsComparisonWhoseCastsChangeNothing`
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

@@ -6,3 +6,5 @@
 - **Fix:** The check converts the method calls of a `HAVING` clause to function calls first.
 - **Cost:** None.
 - **Test:** `ImplicitCastTest.checksOperandsOfEveryScope`
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

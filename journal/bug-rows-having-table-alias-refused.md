@@ -6,3 +6,5 @@
 - **Fix:** The check leaves a qualified name alone if the `FROM` clause has that table.
 - **Cost:** None.
 - **Test:** `ImplicitCastTest.checksOperandsOfEveryScope`
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

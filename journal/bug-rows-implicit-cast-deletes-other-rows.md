@@ -9,3 +9,5 @@ A model tester reported the lead, and the test below showed it.
 **Fix.** `ComparisonRules` refuses these comparisons of a top-level column in a job's condition, and names the remedy. Queries, and comparisons of other expressions, keep DuckDB's rules.
 
 **Test.** `NumberConversionTest.refusesComparisonThatWouldRoundItsOperand`.
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

@@ -6,3 +6,5 @@
 - **Fix:** The rule depends on types and values, and not on syntax. `ComparisonRules` has DuckDB type the operands of every comparison in its scope, in assignments too. `OperandCasts` computes their common type, and checks the values of all operands that do not depend on the row. DuckDB's bound plan shows every cast, but was not used, because its expressions cannot be evaluated.
 - **Cost:** A few more statements for each comparison. A computed string beside a number, and a string beside a date, need a cast. An integer column beside a floating-point column is still compared as a floating-point number. An inclusive upper bound with a finer time, which was refused for dates, is now accepted.
 - **Test:** `ImplicitCastTest`
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

@@ -6,3 +6,5 @@
 - **Fix:** `NameScope` nests all enclosing scopes as lateral joins: earlier tables, outer queries, select-list aliases and lambda parameters. An operand that still does not bind refuses the statement, so a missing scope no longer lets a comparison pass. The tester also saw `JOIN LATERAL ... USING` escape, and `list_reduce` with an initial `NULL`, whose accumulator now has the type of the result.
 - **Cost:** Correlated comparisons are now subject to the rule, and take a few more statements. A valid comparison whose operands bind in none of these scopes is refused.
 - **Test:** `ImplicitCastTest.checksOperandsOfEveryScope` and `acceptsComparisonWhoseCastsChangeNothing`
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

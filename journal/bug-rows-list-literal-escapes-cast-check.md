@@ -6,3 +6,5 @@
 - **Fix:** `ConstantCasts` applies the rules of a comparison to the strings of a list literal, and of each column of `VALUES`.
 - **Cost:** Such a list is refused outside of comparisons too.
 - **Test:** `ImplicitCastTest.refusesComparisonWhoseCastChangesAnOperand`
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

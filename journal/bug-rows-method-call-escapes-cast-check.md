@@ -6,3 +6,5 @@
 - **Fix:** `ComparisonRules` types all of them, and `Operand` splits such a string as DuckDB does.
 - **Cost:** Two more statements for each subscript.
 - **Test:** `ImplicitCastTest`
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

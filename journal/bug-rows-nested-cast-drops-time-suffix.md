@@ -6,3 +6,5 @@
 - **Fix:** It follows list and struct constructors, and the text of a list. Other explicit casts follow DuckDB's rules, as the manual says.
 - **Cost:** One more statement for each string that is cast to a list.
 - **Test:** `ImplicitCastTest.checksTimeSuffixInCastToNestedType`
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

@@ -6,3 +6,5 @@
 - **Fix:** A string that becomes a list, struct or map follows the rules of a comparison with that type.
 - **Cost:** None.
 - **Test:** `ImplicitCastTest.refusesComparisonWhoseCastChangesAnOperand`
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

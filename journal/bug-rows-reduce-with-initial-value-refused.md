@@ -6,3 +6,5 @@
 - **Fix:** It gets the type of the initial value, if there is one.
 - **Cost:** None.
 - **Test:** `ImplicitCastTest.acceptsComparisonWhoseCastsChangeNothing`
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

@@ -7,3 +7,5 @@ Found by a model tester. 9b1592aa has the bug too.
 - **Fix.** A string column is checked against the type of any operand. The values of a subquery get the checks of literals, and rows are compared element by element.
 - **Cost.** A subquery whose type differs from its column's may run once more. Queries, and comparisons in which neither side is a column, keep DuckDB's rules.
 - **Test.** `NumberConversionTest.refusesImplicitCastThatChangesKeyOrColumn`
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

@@ -6,3 +6,5 @@
 - **Fix:** That of [the join after a lateral table](bug-rows-join-after-unnest-deletes-other-rows.md). Input columns shadow aliases, except that HAVING prefers an alias to a column that is not grouped.
 - **Cost:** See there.
 - **Test:** `ImplicitCastTest.checksOperandsOfEveryScope`
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

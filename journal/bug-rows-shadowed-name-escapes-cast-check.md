@@ -6,3 +6,5 @@
 - **Fix:** Each reference in HAVING that binds neither to a group nor inside an aggregate is qualified as an alias before the check. A CTE's body sees the earlier CTEs, and itself only if it is recursive. Pivot values are checked as equalities.
 - **Cost:** A few more statements for a HAVING that uses an alias, and for each CTE.
 - **Test:** `ImplicitCastTest.checksOperandsOfEveryScope`
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

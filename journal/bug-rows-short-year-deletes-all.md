@@ -6,3 +6,5 @@
 - **Fix:** A row change refuses a year of one or two digits, because neither the century nor the order of the fields is known.
 - **Cost:** The year 15 must be written as `0015`.
 - **Test:** `ImplicitCastTest.refusesMisreadTimeTextInEveryCast`
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

@@ -6,3 +6,5 @@
 - **Fix:** A string that only the first cast accepts is refused, unless the word is a zero offset.
 - **Cost:** None.
 - **Test:** `ImplicitCastTest`
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

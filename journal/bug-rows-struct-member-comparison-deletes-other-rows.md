@@ -9,3 +9,5 @@ A model tester found it while testing the fix of `rows-implicit-cast-deletes-oth
 **Fix.** It resolves struct members, list elements and map values at any depth, and checks scalar subqueries. Such conditions need an explicit cast. Comparisons of computed expressions keep DuckDB's rules.
 
 **Test.** `NumberConversionTest.refusesRoundingComparisonOfNestedFieldOrScalarSubquery`.
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

@@ -6,3 +6,5 @@
 - **Fix:** The merged columns are checked against each other, and a join's condition is typed with both sides.
 - **Cost:** Each side is read once more if the types differ.
 - **Test:** `ImplicitCastTest`
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

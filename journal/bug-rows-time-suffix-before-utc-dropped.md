@@ -6,3 +6,5 @@
 - **Fix:** `UTC` must follow the digits, and both types are checked.
 - **Cost:** None.
 - **Test:** `ImplicitCastTest.refusesTimeLiteralWhoseSuffixWouldBeDropped`
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

@@ -6,3 +6,5 @@
 - **Fix:** `TimeSuffixes` has one condition for comparisons, typed literals and assignments. An explicit cast of a column, and a query, still follow DuckDB's rules, as the manual says.
 - **Cost:** One regular expression for each string that is assigned to a `timestamp_ntz`.
 - **Test:** `ImplicitCastTest.refusesTimeLiteralWhoseSuffixWouldBeDropped`, `refusesAssignedTextWhoseSuffixWouldBeDropped` and `refusesComparisonWhoseCastChangesAnOperand`
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

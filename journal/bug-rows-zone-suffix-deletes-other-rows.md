@@ -6,3 +6,5 @@
 - **Fix:** `TimeTextRule` refuses a zone unless DuckDB gives it the offset that it denotes. Comparisons, literals and assignments share those rules.
 - **Cost:** Ambiguous abbreviations such as `CST` and `IST` are refused even where DuckDB chose the intended region.
 - **Test:** `ImplicitCastTest.refusesMisreadTimeTextInEveryCast`
+
+The [standard dialect](standard-dialect.md) has since replaced this check, and its tests keep the case.

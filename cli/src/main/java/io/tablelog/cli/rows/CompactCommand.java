@@ -3,6 +3,7 @@ package io.tablelog.cli.rows;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.cli.framework.Quantities;
+import io.tablelog.cli.table.DialectOption;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.CommitRefusedException;
 import io.tablelog.client.Table;
@@ -11,6 +12,7 @@ import io.tablelog.client.TableUnavailableException;
 import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.core.unit.Units;
 import io.tablelog.data.DataEngine;
+import io.tablelog.data.sql.SqlDialect;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionResult;
 import io.tablelog.jobs.compaction.Compactor;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -43,6 +46,8 @@ public final class CompactCommand extends EngineCommand {
       paramLabel = "SQL",
       description = "Only files that may have such rows.")
   private @Nullable String condition;
+
+  @Mixin private final DialectOption dialect = new DialectOption();
 
   @Option(
       names = "--target-size",
@@ -70,6 +75,11 @@ public final class CompactCommand extends EngineCommand {
       paramLabel = "DURATION",
       description = "Between continuous passes (default: 30s).")
   private @Nullable Duration interval;
+
+  @Override
+  SqlDialect getDialect() {
+    return dialect.getDialect();
+  }
 
   @Override
   protected void validateArguments() {

@@ -1,7 +1,9 @@
 package io.tablelog.cli.rows;
 
+import io.tablelog.cli.table.DialectOption;
 import io.tablelog.client.Table;
 import io.tablelog.data.DataEngine;
+import io.tablelog.data.sql.SqlDialect;
 import io.tablelog.jobs.Job;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,7 +22,14 @@ public final class DeleteCommand extends JobCommand {
       description = "The rows to delete.")
   private String condition;
 
+  @Mixin private final DialectOption dialect = new DialectOption();
+
   @Mixin private final RedoOptions redo = new RedoOptions();
+
+  @Override
+  SqlDialect getDialect() {
+    return dialect.getDialect();
+  }
 
   @Override
   Job createJob(DataEngine engine, Table table) {

@@ -7,6 +7,7 @@ import io.tablelog.client.Catalog;
 import io.tablelog.client.FileTotals;
 import io.tablelog.core.unit.Units;
 import io.tablelog.data.DataEngine;
+import io.tablelog.data.sql.SqlDialect;
 import io.tablelog.maintenance.WorkerSettings;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -42,12 +43,17 @@ abstract class EngineCommand extends CatalogCommand {
 
   abstract void runWithEngine(Catalog catalog, DataEngine engine) throws Exception;
 
+  SqlDialect getDialect() {
+    return SqlDialect.STANDARD;
+  }
+
   @Override
   protected final void runWithCatalog(Catalog catalog) throws Exception {
     DataEngine.Builder builder =
         DataEngine.builder()
             .setEnvironment(getOptions().getEnvironment())
             .setFileAccessAllowed(true)
+            .setDialect(getDialect())
             .setProgressListener(this::showProgress);
     Optional.ofNullable(memoryLimit).map(Units::parseByteCount).ifPresent(builder::setMemoryLimit);
     Optional.ofNullable(threadCount).ifPresent(builder::setThreadCount);

@@ -1,7 +1,9 @@
 package io.tablelog.cli.rows;
 
+import io.tablelog.cli.table.DialectOption;
 import io.tablelog.client.Table;
 import io.tablelog.data.DataEngine;
+import io.tablelog.data.sql.SqlDialect;
 import io.tablelog.jobs.Job;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,7 +23,14 @@ public final class OverwriteCommand extends FileJobCommand {
       description = "The rows to replace; 'true' for all. Every input row must satisfy it.")
   private String condition;
 
+  @Mixin private final DialectOption dialect = new DialectOption();
+
   @Mixin private final RedoOptions redo = new RedoOptions();
+
+  @Override
+  SqlDialect getDialect() {
+    return dialect.getDialect();
+  }
 
   @Override
   Job createJob(DataEngine engine, Table table) {

@@ -3,9 +3,11 @@ package io.tablelog.cli.rows;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
+import io.tablelog.cli.table.DialectOption;
 import io.tablelog.cli.table.QuotedNames;
 import io.tablelog.client.Table;
 import io.tablelog.data.DataEngine;
+import io.tablelog.data.sql.SqlDialect;
 import io.tablelog.jobs.Job;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,7 +37,14 @@ public final class UpdateCommand extends JobCommand {
       description = "The rows to update.")
   private String condition;
 
+  @Mixin private final DialectOption dialect = new DialectOption();
+
   @Mixin private final RedoOptions redo = new RedoOptions();
+
+  @Override
+  SqlDialect getDialect() {
+    return dialect.getDialect();
+  }
 
   @Override
   Job createJob(DataEngine engine, Table table) {

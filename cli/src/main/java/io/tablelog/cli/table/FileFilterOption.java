@@ -5,6 +5,7 @@ import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.data.DataEngine;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The option that prunes a file listing. */
@@ -16,11 +17,14 @@ final class FileFilterOption {
       description = "Only files that may hold a row which matches this SQL predicate.")
   private @Nullable String predicateText;
 
+  @Mixin private final DialectOption dialect = new DialectOption();
+
   Predicate getPredicate(Snapshot snapshot) {
     if (predicateText == null) {
       return Predicates.alwaysTrue();
     }
-    try (DataEngine engine = DataEngine.builder().setFileAccessAllowed(true).build()) {
+    try (DataEngine engine =
+        DataEngine.builder().setFileAccessAllowed(true).setDialect(dialect.getDialect()).build()) {
       return engine.parsePredicate(snapshot.getDefinition().getSchema(), predicateText);
     }
   }

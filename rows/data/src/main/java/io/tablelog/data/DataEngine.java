@@ -17,6 +17,7 @@ import io.tablelog.data.job.AppendJob;
 import io.tablelog.data.query.QueryResult;
 import io.tablelog.data.query.QueryRunner;
 import io.tablelog.data.sql.Condition;
+import io.tablelog.data.sql.SqlDialect;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.compaction.CompactionOptions;
@@ -50,17 +51,19 @@ import org.jspecify.annotations.Nullable;
  * }
  * }</pre>
  *
- * <p>A {@link Job} does nothing until it is committed. Conditions and queries are DuckDB SQL, in
- * the time zone UTC. They can only read, and local files only with {@link
- * Builder#setFileAccessAllowed}.
+ * <p>A {@link Job} does nothing until it is committed. Conditions and assignments follow a {@link
+ * SqlDialect}, and queries are DuckDB SQL. All use the time zone UTC. They can only read, and local
+ * files only with {@link Builder#setFileAccessAllowed}.
  */
 public final class DataEngine implements AutoCloseable {
   private final Database database;
   private final Path importJournalDirectory;
+  private final SqlDialect dialect;
 
-  private DataEngine(Database database, Path importJournalDirectory) {
+  private DataEngine(Database database, Path importJournalDirectory, SqlDialect dialect) {
     this.database = database;
     this.importJournalDirectory = importJournalDirectory;
+    this.dialect = dialect;
   }
 
   /** Opens an engine with default settings. */
@@ -105,7 +108,7 @@ public final class DataEngine implements AutoCloseable {
   }
 
   public Job deleteRows(Table table, String condition, RedoPolicy policy) {
-    return new RowChanges(database, table, policy).createDelete(condition);
+    return new RowChanges(database, table, policy).createDelete(condition, dialect);
   }
 
   /**
@@ -120,7 +123,7 @@ public final class DataEngine implements AutoCloseable {
 
   public Job updateRows(
       Table table, Map<String, String> assignments, String condition, RedoPolicy policy) {
-    return new RowChanges(database, table, policy).createUpdate(assignments, condition);
+    return new RowChanges(database, table, policy).createUpdate(assignments, condition, dialect);
   }
 
   /**
@@ -132,7 +135,7 @@ public final class DataEngine implements AutoCloseable {
 
   public Job overwriteRows(Table table, RowSource source, String condition, RedoPolicy policy) {
     return source.trackCommits(
-        new RowChanges(database, table, policy).createOverwrite(source, condition));
+        new RowChanges(database, table, policy).createOverwrite(source, condition, dialect));
   }
 
   /** Adds the Hive-partitioned Parquet files below a directory or an S3 prefix, in place. */
@@ -227,7 +230,7 @@ public final class DataEngine implements AutoCloseable {
    */
   public Predicate parsePredicate(Schema schema, String condition) {
     try (Session session = database.openSession()) {
-      return Condition.parseText(session, schema, condition).superset();
+      return Condition.parseText(session, schema, condition, dialect).superset();
     }
   }
 
@@ -246,6 +249,7 @@ public final class DataEngine implements AutoCloseable {
         Path.of(System.getProperty("user.home"), ".cache", "tablelog");
 
     private boolean fileAccessAllowed;
+    private SqlDialect dialect = SqlDialect.STANDARD;
 
     private Builder() {}
 
@@ -256,6 +260,13 @@ public final class DataEngine implements AutoCloseable {
     @CanIgnoreReturnValue
     public Builder setFileAccessAllowed(boolean allowed) {
       this.fileAccessAllowed = allowed;
+      return this;
+    }
+
+    /** Sets the rules of conditions and assignments. The default is {@link SqlDialect#STANDARD}. */
+    @CanIgnoreReturnValue
+    public Builder setDialect(SqlDialect dialect) {
+      this.dialect = dialect;
       return this;
     }
 
@@ -310,7 +321,8 @@ public final class DataEngine implements AutoCloseable {
               new FileStores(environment),
               progress,
               fileAccessAllowed),
-          importJournalDirectory);
+          importJournalDirectory,
+          dialect);
     }
   }
 }

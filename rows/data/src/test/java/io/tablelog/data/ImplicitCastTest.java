@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.data.sql.SqlDialect;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Comparisons in row changes whose operands have different types. */
 class ImplicitCastTest extends WarehouseTest {
+  private static final String DIALECT_HINT = "--dialect duckdb";
+
   private Table table;
   private String keyFile;
   private int assignmentCount;
@@ -44,15 +47,8 @@ class ImplicitCastTest extends WarehouseTest {
   void refusesComparisonWhoseCastChangesAnOperand() {
     String conditions =
         """
-        id IN (9007199254740992, 1e3)
-        id = 9007199254740992e0
-        id <= 9007199254740992e0
-        id IN ('9007199254740992', 1e3)
         id IN [9007199254740992, 1e3]
         id = ANY ([9007199254740992, 1e3])
-        id + 0 = 9007199254740992e0
-        nullif(id, 9007199254740992e0) IS NULL
-        list_contains(ids, 9007199254740992e0)
         ids = [9007199254740992e0]
         {a: id} = {a: 9007199254740992e0}
         trim(zip) = 1234
@@ -94,10 +90,7 @@ class ImplicitCastTest extends WarehouseTest {
         n IN (VALUES (9), ('1.4'))
         n = ANY (ARRAY[9, '1.4'])
         seen::DATE IN [DATE '2019-01-01', '2024-01-01 10:00:00']
-        f = 16777217
-        f NOT IN (0.1, 1e3)
         wide IN (SELECT 1.005)
-        (wide, 1) = (1.005, 1)
         """;
     SoftAssertions.assertSoftly(
         softly ->
@@ -108,7 +101,7 @@ class ImplicitCastTest extends WarehouseTest {
                         softly
                             .assertThatCode(() -> assignValue("n", "n", condition))
                             .as(condition)
-                            .hasMessageContaining("is compared with")));
+                            .hasMessageContaining(DIALECT_HINT)));
   }
 
   /** Each subquery selects key 1 if {@code $value} is the string, and both keys for the number. */
@@ -159,10 +152,47 @@ class ImplicitCastTest extends WarehouseTest {
       softly
           .assertThatCode(() -> assignValue("n", "n", condition.replace("$value", "1234")))
           .as(condition)
-          .hasMessageContaining("is compared with");
-      assertSelectsFirstRow(softly, condition.replace("$value", "'1234'"));
+          .hasMessageContaining(DIALECT_HINT);
+    }
+    setDialect(SqlDialect.DUCKDB);
+    for (String subquery : subqueries.lines().toList()) {
+      assertSelectsFirstRow(softly, "n IN (" + subquery.replace("$value", "'1234'") + ")");
     }
     softly.assertAll();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          wide | '1.005'
+          wide | wide * 1.1
+          wide | CAST(trim('1.005') AS DECIMAL(9, 2))
+          wide | TRY_CAST('1.005' AS DECIMAL(9, 2))
+          wide | wide::DECIMAL
+          wide | wide / (n - 1)
+          n | n / 2
+          f | f / 0
+          f | id
+          ids | [1.5]
+          seen | seen_ntz AT TIME ZONE concat('UTC+05:3', n)
+          zip | zip::VARCHAR(2)
+          zip | substring(zip, -n)
+          """)
+  void refusesAssignmentThatWouldChangeItsValue(String column, String value) {
+    assertThatThrownBy(() -> assignValue(column, value, "true")).hasMessageContaining(DIALECT_HINT);
+  }
+
+  @Test
+  void comparesAnyTypeWithEmptyKeyFile() throws IOException {
+    keyFile = quoteText(writeFile("empty.csv", "k,z\n").toString());
+    SoftAssertions.assertSoftly(
+        softly ->
+            assertSelectsFirstRow(
+                softly,
+                "n = 1 OR zip IN (SELECT z FROM $file) OR (seen, zip) IN (SELECT k, z FROM $file)"));
   }
 
   @Test
@@ -171,7 +201,7 @@ class ImplicitCastTest extends WarehouseTest {
         softly ->
             softly
                 .assertThatCode(() -> assignValue("n", "if(zip = 1234, 0, n)", "true"))
-                .hasMessageContaining("is compared with"));
+                .hasMessageContaining(DIALECT_HINT));
   }
 
   @Test
@@ -190,12 +220,13 @@ class ImplicitCastTest extends WarehouseTest {
       softly
           .assertThatCode(() -> assignValue("n", "n", condition))
           .as(condition)
-          .hasMessageContaining("suffix");
+          .hasMessageContaining(DIALECT_HINT);
     }
-    for (String suffix : List.of("", " ", ".000", "Z", " Z", "+00:00", " +0000", " 0000", " UTC")) {
+    for (String suffix : List.of("", " ", ".000", "Z", " Z", "+00:00", " +0000", " UTC")) {
       assertSelectsFirstRow(softly, "seen = TIMESTAMP '2024-01-01 00:00:00" + suffix + "'");
     }
     assertSelectsFirstRow(softly, "seen = TIMESTAMPTZ '2024-01-01 02:00:00+02'");
+    setDialect(SqlDialect.DUCKDB);
     assertSelectsFirstRow(softly, "seen = TIMESTAMP WITH TIME ZONE '2024-01-01 01:00:00 CET'");
     assertSelectsFirstRow(softly, "n = 1 AND seen_ntz::TIME < TIME '10:00:00'");
     assertSelectsFirstRow(softly, "n = 1 AND seen_ntz::TIME < '10:00:00.5 UTC'");
@@ -208,7 +239,7 @@ class ImplicitCastTest extends WarehouseTest {
 
     for (String value : List.of("seen_text", "'2024-01-03 10:00:00+02'")) {
       assertThatThrownBy(() -> assignValue("seen_ntz", value, "n = 1"))
-          .hasMessageContaining("suffix");
+          .hasMessageContaining(DIALECT_HINT);
     }
     assignValue("seen_ntz", "seen_text", "n + 0 = 2");
 
@@ -218,18 +249,17 @@ class ImplicitCastTest extends WarehouseTest {
 
   @ParameterizedTest
   @CsvSource({
-    "date, DATE, 15/01/25, 2025-01-15, year",
-    "timestamp_ntz, TIMESTAMP, 25-02-01 10:00:00, 2025-02-01 10:00:00, year",
-    "timestamp_ntz, TIMESTAMP, 2025-02-01 10:00:00 PM, 2025-02-01 22:00:00 UTC, suffix",
-    "timestamp, TIMESTAMPTZ, 1/2/25, 2025/2/1, year",
-    "timestamp, TIMESTAMPTZ, 2025-07-01 12:00:00 UTC+05:30, 2025-07-01 12:00:00 UTC+05:00, zone",
-    "timestamp, TIMESTAMPTZ, 2025-07-01 12:00:00 BST, 2025-07-01 12:00:00 Europe/London, zone",
-    "timestamp, TIMESTAMPTZ, 2025-07-01 12:00:00 pst, 2025-01-01 12:00:00 pst, zone",
-    "timestamp, TIMESTAMPTZ, 2025-07-01 12:00:00 CST, 2025-07-01 12:00:00 GMT, zone"
+    "date, DATE, 15/01/25, 2025-01-15",
+    "timestamp_ntz, TIMESTAMP, 25-02-01 10:00:00, 2025-02-01 10:00:00",
+    "timestamp_ntz, TIMESTAMP, 2025-02-01 10:00:00 PM, 2025-02-01 22:00:00",
+    "timestamp, TIMESTAMPTZ, 1/2/25, 2025/2/1",
+    "timestamp, TIMESTAMPTZ, 2025-07-01 12:00:00 UTC+05:30, 2025-07-01 12:00:00+05:30",
+    "timestamp, TIMESTAMPTZ, 2025-07-01 12:00:00 BST, 2025-07-01 12:00:00+01",
+    "timestamp, TIMESTAMPTZ, 2025-07-01 12:00:00 pst, 2025-01-01 12:00:00-0800",
+    "timestamp, TIMESTAMPTZ, 2025-07-01 12:00:00 CST, 2025-07-01 12:00:00 UTC"
   })
   void refusesMisreadTimeTextInEveryCast(
-      String type, String sqlType, String misreadText, String validText, String reason)
-      throws IOException {
+      String type, String sqlType, String misreadText, String validText) throws IOException {
     Table times =
         catalog.createTable(
             "times",
@@ -247,7 +277,7 @@ class ImplicitCastTest extends WarehouseTest {
         v = if(v IS NULL, '$text', v)
         v = CASE WHEN v IS NULL THEN v ELSE '$text' END
         v = CASE WHEN v <= '$text' THEN v END
-        v = CASE WHEN date_diff('hour', v, '$text') = 0 THEN v END
+        v = CASE WHEN date_diff('hour', v, $type '$text') = 0 THEN v END
         v = '$text'::VARIANT
         s = {v: '$text'}
         s = '{"a": 1, "v": "$text"}'::JSON
@@ -258,10 +288,7 @@ class ImplicitCastTest extends WarehouseTest {
         """;
     SoftAssertions softly = new SoftAssertions();
     for (String assignment : assignments.replace("$type", sqlType).lines().toList()) {
-      // DuckDB refuses every named zone in these types.
-      if (reason.equals("zone") && assignment.matches("(?i).*(json|variant).*")) {
-        continue;
-      }
+
       Consumer<String> assignText =
           text ->
               engine
@@ -275,7 +302,11 @@ class ImplicitCastTest extends WarehouseTest {
       softly
           .assertThatCode(() -> assignText.accept(misreadText))
           .as(assignment)
-          .hasMessageContaining(reason);
+          .hasMessageContaining(DIALECT_HINT);
+      // The standard dialect has no JSON or VARIANT, and does not parse nested values.
+      if (assignment.matches("(?i).*(json|variant).*|[slm] = '.*")) {
+        continue;
+      }
       softly
           .assertThatCode(() -> assignText.accept(validText))
           .as(assignment)
@@ -290,7 +321,14 @@ class ImplicitCastTest extends WarehouseTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"n = 1 OR 2", "zip = '1234' OR '1'", "NOT (n <> 1 AND -2.5)"})
+  @ValueSource(
+      strings = {
+        "2 OR n = 1",
+        "n = 1 OR id",
+        "n = 1 OR 2",
+        "zip = '1234' OR '1'",
+        "NOT (n <> 1 AND -2.5)"
+      })
   void refusesConstantOperandThatIsNotBoolean(String condition) {
     assertThatThrownBy(() -> assignValue("n", "n", condition))
         .hasMessageContaining("expected BOOLEAN");
@@ -300,7 +338,7 @@ class ImplicitCastTest extends WarehouseTest {
   @ValueSource(strings = {"UTC+05:30", "BST"})
   void refusesMisreadZoneArgument(String zone) {
     assertThatThrownBy(() -> assignValue("n", "n", "seen < seen_ntz AT TIME ZONE '" + zone + "'"))
-        .hasMessageContaining("time zone is ambiguous");
+        .hasMessageContaining(DIALECT_HINT);
   }
 
   @ParameterizedTest
@@ -313,7 +351,8 @@ class ImplicitCastTest extends WarehouseTest {
       })
   void checksTimeSuffixInCastToNestedType(String format) {
     assertThatThrownBy(() -> assignValue("n", "n", "seen_ntz = " + format.formatted("10:00:00 PM")))
-        .hasMessageContaining("suffix would be dropped");
+        .hasMessageContaining(DIALECT_HINT);
+    setDialect(SqlDialect.DUCKDB);
     SoftAssertions.assertSoftly(
         softly -> assertSelectsFirstRow(softly, "seen_ntz = " + format.formatted("00:00:00")));
   }
@@ -325,21 +364,55 @@ class ImplicitCastTest extends WarehouseTest {
         id IN (9007199254740992, 1000)
         id > 1e3 AND id < 1e300 AND n IN (1, 1e18)
         id = 9007199254740992e0::BIGINT
-        n = 1 AND hash(id) < 2 ^ 65 - 2 ^ 64
-        n / 2 = 0.5 AND id <> f
         trim(zip) = '1234'
         zip::INT = 1234 AND zip LIKE '1%' AND contains(zip, '2')
-        len(list_filter(zips, lambda n: n = '1234')) > 0
         list_contains(ids, 9007199254740992) AND ids <> []
         n IN (SELECT k FROM $file WHERE z = '1234')
-        n IN (SELECT k FROM $file a WHERE k < (SELECT max(k) FROM $file b WHERE b.z <> a.z))
-        n IN (SELECT min(k) FROM $file HAVING count(*) = 2)
         seen = '2024-01-01 00:00:00.000000000'
         seen_ntz = '2024-01-01 00:00:00 +0000' AND seen_ntz = '2024-01-01 00:00:00 UTC'
         seen BETWEEN '2024-01-01' AND '2024-01-01 23:59:59.999999999'
         seen::DATE <= '2024-01-01 23:59:59' AND seen_ntz::DATE = seen
-        n = 1 AND (seen::DATE = strftime(current_date, '%Y-%m-%d') OR true)
         f IN (0.1, 100000010) AND f > 1e-3 AND f < 999999999
+        (n, zip) IN ((1, '1234'), (3, NULL))
+        n = 1 AND (1 AND id > 0) AND 1 OR (0 OR n = 7) OR 0
+        id IN (9007199254740992, 1e3)
+        id = 9007199254740992e0
+        id <= 9007199254740992e0
+        id IN ('9007199254740992', 1e3)
+        id + 0 = 9007199254740992e0
+        nullif(id, 9007199254740992e0) IS NULL
+        list_contains(ids, 9007199254740992e0)
+        n = 1 OR f = 16777217
+        NOT (f NOT IN (0.1, 1e3))
+        (wide, 1) <> (1.005, 1) AND wide IN (1.995, 1.01) AND wide > 1.005
+        1 AND (0 OR n = 1 OR false OR NULL OR 1 = 2)
+        wide / 101 = 0.01 AND round(wide / 2, 2) = 0.51 AND n / 2 = 0.5 AND n // 2 = 0
+        (n, zip) IN (SELECT DISTINCT a.k, z AS y FROM $file a WHERE k < (SELECT max(k) FROM $file))
+        seen = TIMESTAMP '2024-01-01 05:30:00' AT TIME ZONE 'Asia/Kolkata'
+        seen + INTERVAL 1 DAY = DATE '2024-01-03' - INTERVAL '24 hours' AND seen < now() - INTERVAL (n) SECOND
+        extract(day FROM seen) = 1 AND date_trunc('month', seen) = '2024-01-01' AND year(seen) = 2024
+        position('1' IN zip) = 1 AND substring(zip FROM 2 FOR 2) = '23' AND left(zip, 1) || n = '11'
+        zip NOT ILIKE '0%' AND zip NOT LIKE '1!%' ESCAPE '!' AND regexp_matches(zip, '^1') IS TRUE
+        ('{"a": "1234"}' ->> 'a') = zip AND zips = ['1234'] AND TRY_CAST(zip || 'x' AS INT) IS NULL
+        list_append(zips, 'a') = coalesce(['1234'], []) || ['a'] AND unhex(zip) = X'1234'
+        """
+            .lines()
+            .toList();
+    SoftAssertions softly = new SoftAssertions();
+    conditions.forEach(condition -> assertSelectsFirstRow(softly, condition));
+    softly.assertAll();
+  }
+
+  @Test
+  void acceptsOtherConstructsInDuckDbDialect() {
+    String conditions =
+        """
+        n = 1 AND hash(id) < 2 ^ 65 - 2 ^ 64
+        n / 2 = 0.5 AND id <> f
+        len(list_filter(zips, lambda n: n = '1234')) > 0
+        n IN (SELECT k FROM $file a WHERE k < (SELECT max(k) FROM $file b WHERE b.z <> a.z))
+        n IN (SELECT min(k) FROM $file HAVING count(*) = 2)
+        n = 1 AND (seen::DATE = strftime(current_date, '%Y-%m-%d') OR true)
         wide IN (1.005, 1.01) AND wide IN (SELECT 1.010)
         zips.list_contains('1234') AND main.list_contains(zips, '1234') AND zips['1'] = zip
         MAP {seen::DATE: 1}['2024-01-01'] = 1 AND {a: n}['a'] = 1 AND zip[1] = '1'
@@ -363,23 +436,20 @@ class ImplicitCastTest extends WarehouseTest {
         n = 1 AND len(list_filter([(1, 'a')], lambda x: x[1] = 1)) = 1 AND (to_json({a: n = 1}) -> 'a') = 'true'
         (n, zip) IN (SELECT (k, z) FROM $file WHERE k = 1) AND (n, zip) IN (SELECT k, z FROM $file)
         n = 1 AND {a: n, b: zip} IN (SELECT {a: k, b: z} FROM $file)
-        (n, zip) IN ((1, '1234'), (3, NULL))
         n IN [9, '1', '7.0', NULL] AND zip IN ['1.5', zip] AND f IN [f, '0.1']
         seen::DATE IN [DATE '2019-01-01', '2024-01-01 00:00:00']
         (n, zip) IN (VALUES (9, '1.5'), ('1.0', trim('1234')))
         coalesce(seen::DATE, '9999-12-31 23:59:59') = '2024-01-01' AND coalesce(zip, '1/2/24 1:00 PM') <> ''
         seen_ntz = strptime('01/01/24', '%d/%m/%y') AND seen > '0015-01-25' AND zip <> '15/01/25'
-        n = 1 AND (1 AND id > 0) AND 1 OR (0 OR n = 7) OR 0
         seen = TIMESTAMP '2024-01-01 01:00:00' AT TIME ZONE 'CET' AND seen AT TIME ZONE 'UTC' = seen_ntz
         seen = timezone('Asia/Kolkata', TIMESTAMP '2024-01-01 05:30:00') AND timezone(seen) = 0
         n = 1 AND coalesce(ids, '[1]') = ids AND coalesce(zip, '[1.5]') = zip
         1 AND (0 OR n = 1 OR false OR NULL OR 1 = 2 OR 0::BOOLEAN) AND id
-        """
-            .lines()
-            .toList();
-    SoftAssertions softly = new SoftAssertions();
-    conditions.forEach(condition -> assertSelectsFirstRow(softly, condition));
-    softly.assertAll();
+        """;
+    setDialect(SqlDialect.DUCKDB);
+    SoftAssertions.assertSoftly(
+        softly ->
+            conditions.lines().forEach(condition -> assertSelectsFirstRow(softly, condition)));
   }
 
   private void assertSelectsFirstRow(SoftAssertions softly, String condition) {

@@ -59,10 +59,13 @@ class NumberConversionTest extends WarehouseTest {
   }
 
   @Test
-  void roundsAssignedQuotientToScale() {
+  void roundsAssignedQuotientOnlyOnRequest() {
     Table table = createTable("v decimal(10, 2)");
     appendRows(table, List.of(2));
-    engine.updateRows(table, Map.of("v", "v::DOUBLE / 3"), "true").commitWithoutBatchId();
+    assertThatThrownBy(
+            engine.updateRows(table, Map.of("v", "v::DOUBLE / 3"), "true")::commitWithoutBatchId)
+        .hasMessageContaining("round or cast");
+    engine.updateRows(table, Map.of("v", "round(v::DOUBLE / 3, 2)"), "true").commitWithoutBatchId();
     assertThat(readTable()).containsExactly("0.67");
     assertThatThrownBy(
             engine.updateRows(table, Map.of("v", "v * 1e30"), "true")::commitWithoutBatchId)
@@ -100,7 +103,7 @@ class NumberConversionTest extends WarehouseTest {
     assertThatThrownBy(
             engine.deleteRows(table, lossyCondition.replace("$file", file))::commitWithoutBatchId)
         .isInstanceOf(IllegalArgumentException.class)
-        .hasMessageContaining("is compared with");
+        .hasMessageContaining("--dialect duckdb");
     engine.deleteRows(table, exactCondition.replace("$file", file)).commitWithoutBatchId();
     assertThat(readTable()).containsExactly("1|0.1|7.4|1.25");
   }
@@ -140,7 +143,7 @@ class NumberConversionTest extends WarehouseTest {
     assertThatThrownBy(
             engine.deleteRows(table, lossyCondition.replace("$file", file))::commitWithoutBatchId)
         .isInstanceOf(IllegalArgumentException.class)
-        .hasMessageContaining("is compared with");
+        .hasMessageContaining("--dialect duckdb");
     engine.deleteRows(table, exactCondition.replace("$file", file)).commitWithoutBatchId();
     assertThat(queryRows("SELECT id FROM t")).containsExactly(List.of(1));
   }
@@ -177,8 +180,8 @@ class NumberConversionTest extends WarehouseTest {
           zip = 1_234 | zip IN ('1234', NULL)
           (zip, 1) IN ((1234, 1)) | (zip, 1) IN (('1234', 1))
           (price, 1) = ('1.255', 1) | (price, 1) = ('1.25', 1)
-          day = (SELECT d FROM $file) | day = (SELECT midnight FROM $file)
-          price = (SELECT p FROM $file) | price = (SELECT padded FROM $file)
+          day = (SELECT d FROM $file) | day = (SELECT midnight::TIMESTAMPTZ FROM $file)
+          price = (SELECT p FROM $file) | price = (SELECT padded::DECIMAL(9, 2) FROM $file)
           (SELECT p FROM $file) <> price | price IN (SELECT padded::DOUBLE FROM $file)
           id IN (SELECT i FROM $file) | id IN (SELECT i::BIGINT FROM $file)
           id = (SELECT i FROM $file) | zip = '1234' AND id NOT IN (SELECT z::DOUBLE FROM $file)
@@ -203,7 +206,7 @@ class NumberConversionTest extends WarehouseTest {
     String file = quoteText(writeFile("keys.csv", keys).toString());
     assertThatThrownBy(
             engine.deleteRows(table, lossyCondition.replace("$file", file))::commitWithoutBatchId)
-        .hasMessageContaining("is compared with");
+        .hasMessageContaining("--dialect duckdb");
     engine.deleteRows(table, exactCondition.replace("$file", file)).commitWithoutBatchId();
     assertThat(queryRows("SELECT zip FROM t")).containsExactly(List.of("01234"));
   }

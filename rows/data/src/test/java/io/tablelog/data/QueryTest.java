@@ -18,8 +18,10 @@ import io.tablelog.data.engine.Sql;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.data.query.QueryResult;
 import io.tablelog.data.sql.Condition;
+import io.tablelog.data.sql.SqlDialect;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.parquet.store.FileStores;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -32,6 +34,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class QueryTest extends WarehouseTest {
   private static final String SCHEMA =
@@ -110,8 +113,9 @@ class QueryTest extends WarehouseTest {
     };
   }
 
-  @Test
-  void prunesOnlyFilesWithoutMatchingRows() throws Exception {
+  @ParameterizedTest
+  @EnumSource(SqlDialect.class)
+  void prunesOnlyFilesWithoutMatchingRows(SqlDialect dialect) throws Exception {
     Table table = createTable("id int, " + SCHEMA, "id");
     Schema schema = table.getDefinition().getSchema();
     executeReference("CREATE TABLE t AS " + Sql.selectNoRows(schema));
@@ -132,7 +136,8 @@ class QueryTest extends WarehouseTest {
               });
       executeReference("INSERT INTO t VALUES (" + row % 40 + ", " + values + ")");
     }
-    appendFile(table, writeParquet("rows.parquet", "FROM t"));
+    Path rows = writeParquet("rows.parquet", "FROM t");
+    appendFile(table, rows);
     List<DataFile> files =
         table
             .getSnapshot()
@@ -148,15 +153,24 @@ class QueryTest extends WarehouseTest {
                 ProgressListener.NONE,
                 false);
         Session session = database.openSession()) {
+      session.executeSql("CREATE TEMP TABLE t AS FROM " + Sql.quoteText(rows.toString()));
       for (int i = 0; i < Integer.getInteger("conditionCount", 500); i++) {
         String text = generateCondition(2);
+        Condition condition;
         List<String> outcomes;
         try {
           outcomes = queryReference("SELECT id || ':' || ((" + text + ") IS TRUE) FROM t");
+          condition = Condition.parseText(session, schema, text, dialect);
+          if (dialect == SqlDialect.STANDARD) {
+            outcomes =
+                session.queryTexts("SELECT id || ':' || (" + condition.sql() + " IS TRUE) FROM t");
+          }
         } catch (SQLException e) {
           continue;
+        } catch (IllegalArgumentException e) {
+          assertThat(dialect).as("%s: %s", text, e).isEqualTo(SqlDialect.STANDARD);
+          continue;
         }
-        Condition condition = Condition.parseText(session, schema, text);
         for (DataFile file : files) {
           long id = file.getPartition().getValue(0).toLong();
           if (!condition.superset().bindToSchema(schema).mayMatch(file)) {

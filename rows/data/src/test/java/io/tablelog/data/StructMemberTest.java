@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tablelog.client.Table;
 import io.tablelog.data.input.InputOptions;
 import io.tablelog.data.input.RowSource;
+import io.tablelog.data.sql.SqlDialect;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -104,7 +105,7 @@ class StructMemberTest extends WarehouseTest {
           s | {a: 1, n: {c: 1, x: 2}} | s.n.x
           l | [{a: 1, x: 2}] | l.element.x
           m | MAP {'k': {a: 1, x: 2}} | m.value.x
-          m | {k: {a: 1, x: 2}} | m.value.x
+          m | {k: {a: 1, x: 2}} | cannot be stored as map
           s | (1, 2, {c: 1, x: 2}) | s.n.x
           s | {a: 1, b: 2, n: NULL, x: 3}::VARIANT | VARIANT
           """)
@@ -124,16 +125,29 @@ class StructMemberTest extends WarehouseTest {
           s | struct_update(s, a := 7) | {'a': 7, 'b': 2, 'n': {'c': 3, 'd': 4}}
           s | {B: '5', a: s.b, n: NULL} | {'a': 2, 'b': 5, 'n': NULL}
           s | (5, 6, (7, 8)) | {'a': 5, 'b': 6, 'n': {'c': 7, 'd': 8}}
-          s | '{a: 5}' | {'a': 5, 'b': NULL, 'n': NULL}
           s | NULL |
           l | [] | []
-          l | (SELECT list({a: i}) FROM range(1) r(i)) | [{'a': 0, 'b': NULL}]
           m | MAP {} | {}
-          m | {k: {a: 1, b: 2}} | {k={'a': 1, 'b': 2}}
+          m | MAP {'k': {a: 1, b: 2}} | {k={'a': 1, 'b': 2}}
           """)
   void assignsNestedValue(String column, String value, String expected) {
     engine.updateRows(table, Map.of(column, value), "id = 1").commitWithoutBatchId();
     assertThat(queryRows("SELECT " + column + "::VARCHAR FROM t WHERE id = 1"))
         .containsExactly(createRow(expected));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          s | '{a: 5}' | {'a': 5, 'b': NULL, 'n': NULL}
+          l | (SELECT list({a: i}) FROM range(1) r(i)) | [{'a': 0, 'b': NULL}]
+          m | {k: {a: 1, b: 2}} | {k={'a': 1, 'b': 2}}
+          """)
+  void assignsNestedValueByDuckDbRules(String column, String value, String expected) {
+    setDialect(SqlDialect.DUCKDB);
+    assignsNestedValue(column, value, expected);
   }
 }

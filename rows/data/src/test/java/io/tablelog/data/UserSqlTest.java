@@ -111,7 +111,7 @@ class UserSqlTest extends WarehouseTest {
     engine
         .deleteRows(
             table,
-            "id IN (SELECT k FROM %1$s WHERE note = '007' INTERSECT SELECT k FROM %1$s)"
+            "id IN (SELECT k FROM %1$s WHERE note = '007' AND k IN (SELECT k FROM %1$s))"
                 .formatted(file))
         .commitWithoutBatchId();
     assertThat(readTable()).containsExactly("2");

@@ -11,6 +11,7 @@ import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.data.input.RowSource;
+import io.tablelog.data.sql.SqlDialect;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.ProgressListener;
 import java.io.IOException;
@@ -54,6 +55,11 @@ abstract class WarehouseTest {
         .setProgressListener(
             (phase, completedCount, totalCount) ->
                 progress.reportProgress(phase, completedCount, totalCount));
+  }
+
+  void setDialect(SqlDialect dialect) {
+    engine.close();
+    engine = configureEngine().setDialect(dialect).build();
   }
 
   @AfterEach

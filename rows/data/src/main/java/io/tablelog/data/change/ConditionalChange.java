@@ -18,6 +18,7 @@ import io.tablelog.data.file.ScanScope;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.data.sql.Assignments;
 import io.tablelog.data.sql.Condition;
+import io.tablelog.data.sql.SqlDialect;
 import io.tablelog.data.staging.InputRows;
 import io.tablelog.jobs.JobRestartException;
 import io.tablelog.parquet.batch.LongVector;
@@ -78,6 +79,7 @@ final class ConditionalChange extends LocalStatement {
       Session session,
       Table table,
       TableWrite write,
+      SqlDialect dialect,
       String conditionText,
       Map<String, String> assignmentTexts,
       @Nullable RowSource replacement,
@@ -87,8 +89,8 @@ final class ConditionalChange extends LocalStatement {
     copiesLiveRows = requiresCopy.get();
     Schema schema = definition.getSchema();
     session.freezeClock();
-    condition = Condition.parseChangeCondition(session, schema, conditionText);
-    Assignments parsed = Assignments.parseTexts(session, schema, assignmentTexts);
+    condition = Condition.parseText(session, schema, conditionText, dialect);
+    Assignments parsed = Assignments.parseTexts(session, schema, assignmentTexts, dialect);
     assignments = parsed.expressions();
     scope =
         ScanScope.ofColumns(
@@ -101,7 +103,7 @@ final class ConditionalChange extends LocalStatement {
       addedFiles = List.of();
     } else {
       InputRows input = new InputRows(session, definition, replacement);
-      input.checkReplacement(condition.sql());
+      input.checkReplacement(condition.sql(), conditionText);
       addedFiles =
           input.consumeQuery(
               new DataFileWriter(session, table, definition, write.getFileAllocator())::writeRows);

@@ -8,6 +8,7 @@ import io.tablelog.client.Transaction;
 import io.tablelog.data.engine.Database;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.input.RowSource;
+import io.tablelog.data.sql.SqlDialect;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.planner.RowChangeJob;
@@ -26,32 +27,34 @@ public record RowChanges(Database database, Table table, RedoPolicy policy) {
         (session, write) -> new Upsert(session, table, write.getDefinition(), source, keys));
   }
 
-  public Job createDelete(String condition) {
+  public Job createDelete(String condition, SqlDialect dialect) {
     AtomicBoolean requiresCopy = new AtomicBoolean();
     return createJob(
         "delete",
         (session, write) ->
-            new ConditionalChange(session, table, write, condition, Map.of(), null, requiresCopy));
+            new ConditionalChange(
+                session, table, write, dialect, condition, Map.of(), null, requiresCopy));
   }
 
-  public Job createOverwrite(RowSource source, String condition) {
+  public Job createOverwrite(RowSource source, String condition, SqlDialect dialect) {
     // A restart would read the source again, which not every source permits.
     AtomicBoolean requiresCopy = new AtomicBoolean(true);
     return createJob(
         "overwrite",
         (session, write) ->
             new ConditionalChange(
-                session, table, write, condition, Map.of(), source, requiresCopy));
+                session, table, write, dialect, condition, Map.of(), source, requiresCopy));
   }
 
-  public Job createUpdate(Map<String, String> assignments, String condition) {
+  public Job createUpdate(Map<String, String> assignments, String condition, SqlDialect dialect) {
     checkArgument(!assignments.isEmpty(), "An update requires at least one assignment");
     Map<String, String> copy = ImmutableMap.copyOf(assignments);
     AtomicBoolean requiresCopy = new AtomicBoolean();
     return createJob(
         "update",
         (session, write) ->
-            new ConditionalChange(session, table, write, condition, copy, null, requiresCopy));
+            new ConditionalChange(
+                session, table, write, dialect, condition, copy, null, requiresCopy));
   }
 
   private Job createJob(String operation, BiFunction<Session, Transaction, Statement> factory) {

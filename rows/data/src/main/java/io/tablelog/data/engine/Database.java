@@ -83,6 +83,7 @@ public final class Database implements AutoCloseable {
     properties.setProperty("temp_directory", createDirectory(directory, "spill-").toString());
     rootConnection = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", properties);
     TextFunction.registerFunction(rootConnection);
+    DecimalDivision.registerFunction(rootConnection);
     ValueKeywords.shadowFunctions(rootConnection);
     return configureConnection(rootConnection.duplicate());
   }

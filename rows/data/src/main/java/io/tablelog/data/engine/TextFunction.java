@@ -28,6 +28,22 @@ public final class TextFunction {
     return Sql.formatCast("%s(%s, %s)".formatted(NAME, text, Sql.quoteText(type.toString())), type);
   }
 
+  /** Returns a constant, or throws {@link IllegalArgumentException} if {@code text} is invalid. */
+  public static String formatLiteral(String text, Type type) {
+    Object value = TextParser.DEFAULT.parseText(type, text);
+    if (value == null) {
+      throw new IllegalArgumentException("A blank string is not a valid " + type);
+    }
+    return Sql.formatCast(Sql.quoteText(formatObject(value, type)), type);
+  }
+
+  private static String formatObject(Object value, Type type) {
+    // A Value does not keep the sign of zero.
+    return type.isFloatingPoint()
+        ? value.toString()
+        : Scalars.formatValue(Value.of(type, value), type);
+  }
+
   static void registerFunction(Connection connection) throws SQLException {
     try (DuckDBScalarFunctionBuilder builder = DuckDBFunctions.scalarFunction()) {
       builder
@@ -43,13 +59,7 @@ public final class TextFunction {
     Type type = TYPES_BY_NAME.computeIfAbsent(typeName, Type::parseText);
     try {
       Object value = text == null ? null : TextParser.DEFAULT.parseText(type, text);
-      if (value == null) {
-        return null;
-      }
-      // A Value does not keep the sign of zero.
-      return type.isFloatingPoint()
-          ? value.toString()
-          : Scalars.formatValue(Value.of(type, value), type);
+      return value == null ? null : formatObject(value, type);
     } catch (IllegalArgumentException e) {
       // The calling query reports the value with its row and column.
       return null;

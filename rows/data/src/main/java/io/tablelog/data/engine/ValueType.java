@@ -49,6 +49,21 @@ public record ValueType(String name, Map<String, ValueType> children) {
     return name.startsWith(TUPLE_PREFIX);
   }
 
+  /** Returns the name that {@link #parseName} resolves to this type. */
+  public String formatName() {
+    return switch (name) {
+      case LIST -> getChild("element").formatName() + "[]";
+      case MAP -> "MAP(" + Sql.joinItems(children.values(), ValueType::formatName) + ")";
+      case STRUCT ->
+          "STRUCT(%s)"
+              .formatted(
+                  Sql.joinItems(
+                      children.keySet(),
+                      key -> Sql.quoteName(key) + " " + getChild(key).formatName()));
+      default -> name;
+    };
+  }
+
   public ValueType getChild(String childName) {
     return requireNonNull(children.get(childName));
   }

@@ -8,6 +8,7 @@ import io.tablelog.core.schema.Schema;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
 import io.tablelog.data.engine.ValueType;
+import io.tablelog.data.staging.ValueConverter;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -25,7 +26,8 @@ public record Assignments(Map<Field, String> expressions, Set<Field> columns) {
    *
    * @param texts SQL expressions by column name, under the same rules as a {@link Condition}
    */
-  public static Assignments parseTexts(Session session, Schema schema, Map<String, String> texts) {
+  public static Assignments parseTexts(
+      Session session, Schema schema, Map<String, String> texts, SqlDialect dialect) {
     Map<Field, String> assignments = new LinkedHashMap<>();
     Set<Field> columns = new HashSet<>();
     texts.forEach(
@@ -33,26 +35,22 @@ public record Assignments(Map<Field, String> expressions, Set<Field> columns) {
           Field field = schema.getField(name);
           checkArgument(
               !assignments.containsKey(field), "Column '%s' is assigned twice", field.name());
-          // The newline ends a trailing comment.
-          String value = "(" + text + "\n)";
           try {
             JsonNode tree = SqlParser.parseCondition(session, text);
             Condition.checkDependsOnlyOnRow(session, tree, false);
             columns.addAll(new ColumnUsage(tree).findUsedColumns(schema));
-            String typeName =
-                session
-                    .describeQuery("SELECT %s FROM (%s)".formatted(value, Sql.selectNoRows(schema)))
-                    .values()
-                    .iterator()
-                    .next();
+            // The newline ends a trailing comment.
             String sql =
-                AssignmentCasts.formatCast(
-                    value, ValueType.parseName(session, typeName), field, field.name());
+                dialect == SqlDialect.DUCKDB
+                    ? Sql.formatCast("(" + text + "\n)", field.type())
+                    : TypeRules.runCompilation(
+                        () ->
+                            convertValue(
+                                ExpressionCompiler.compileTree(session, schema, tree), field));
             // A WHERE clause refuses aggregates, windows and unnest, which depend on other rows or
             // add some.
             session.describeQuery(
                 "SELECT 1 FROM (%s) WHERE %s IS NULL".formatted(Sql.selectNoRows(schema), sql));
-            ComparisonRules.checkExpression(session, schema, tree);
             assignments.put(field, sql);
           } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(
@@ -60,5 +58,23 @@ public record Assignments(Map<Field, String> expressions, Set<Field> columns) {
           }
         });
     return new Assignments(assignments, columns);
+  }
+
+  /** Returns SQL that fails unless {@code field} can store the value unchanged. */
+  private static String convertValue(TypedSql expression, Field field) {
+    TypedSql value =
+        field.type().isNested()
+            ? expression
+            : TypeRules.resolveLiteral(
+                expression, new ValueType(Sql.formatType(field.type()), Map.of()));
+    if (value.type().name().equals("TIMESTAMP WITH TIME ZONE")) {
+      // Unlike an input file, a statement has a time zone.
+      value = new TypedSql("CAST(" + value.sql() + " AS TIMESTAMP)", "TIMESTAMP");
+    }
+    return new ValueConverter(
+            "'Invalid assignment'",
+            "; round or cast the value. " + TypeRules.DIALECT_HINT,
+            /* allowsOmissions= */ false)
+        .convertField(value.sql(), value.type(), field, field.name());
   }
 }

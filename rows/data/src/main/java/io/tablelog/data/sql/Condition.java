@@ -30,23 +30,19 @@ public record Condition(String sql, Predicate superset, Predicate subset, List<F
    * @throws IllegalArgumentException if it is not a deterministic boolean expression over {@code
    *     schema}
    */
-  public static Condition parseText(Session session, Schema schema, String text) {
-    return bindTree(session, schema, text, SqlParser.parseCondition(session, text));
-  }
-
-  /** Like {@link #parseText}, for a condition that selects rows to change. */
-  public static Condition parseChangeCondition(Session session, Schema schema, String text) {
+  public static Condition parseText(
+      Session session, Schema schema, String text, SqlDialect dialect) {
     JsonNode tree = SqlParser.parseCondition(session, text);
-    Condition condition = bindTree(session, schema, text, tree);
-    ComparisonRules.checkExpression(session, schema, tree);
-    return condition;
-  }
-
-  private static Condition bindTree(Session session, Schema schema, String text, JsonNode tree) {
+    List<Field> columns = new ColumnUsage(tree).findUsedColumns(schema);
     checkDependsOnlyOnRow(session, tree, false);
 
     // The newline ends a trailing comment.
     String sql = "(" + text + "\n)";
+    if (dialect == SqlDialect.STANDARD) {
+      sql = compileTree(session, schema, tree);
+      // The predicates derive from the SQL that runs, so pruning has no rules for each dialect.
+      tree = SqlParser.parseExpression(session, sql);
+    }
     Map<String, String> types =
         session.describeQuery(
             "SELECT %s FROM (%s) WHERE %1$s".formatted(sql, Sql.selectNoRows(schema)));
@@ -69,7 +65,12 @@ public record Condition(String sql, Predicate superset, Predicate subset, List<F
             .translateCondition(tree),
         new ConditionTranslator(constants, resolver, Predicates.alwaysFalse())
             .translateCondition(tree),
-        new ColumnUsage(tree).findUsedColumns(schema));
+        columns);
+  }
+
+  private static String compileTree(Session session, Schema schema, JsonNode tree) {
+    return TypeRules.runCompilation(
+        () -> ExpressionCompiler.compileTree(session, schema, tree).sql());
   }
 
   /** A job evaluates the condition twice for a row, beside columns that the table does not have. */

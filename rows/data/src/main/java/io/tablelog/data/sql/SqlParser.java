@@ -19,6 +19,18 @@ final class SqlParser {
 
   /** Returns the query node of a single SELECT statement that only reads. */
   static ObjectNode parseSelect(Session session, String sql) {
+    ObjectNode select = parseStatement(session, sql);
+    ReadOnlyRules.checkTree(select, session.getDatabase().isFileAccessAllowed());
+    checkTryCasts(select);
+    return select;
+  }
+
+  /** Returns the tree of an expression that is generated, or has been checked already. */
+  static JsonNode parseExpression(Session session, String sql) {
+    return parseStatement(session, "SELECT " + sql).at("/select_list/0");
+  }
+
+  private static ObjectNode parseStatement(Session session, String sql) {
     JsonNode result;
     try {
       result =
@@ -34,10 +46,7 @@ final class SqlParser {
             ? result.path("error_message").asText()
             : "expected a SELECT statement");
     checkArgument(result.path("statements").size() == 1, "Invalid SQL: expected one statement");
-    ObjectNode select = (ObjectNode) result.path("statements").get(0).get("node");
-    ReadOnlyRules.checkTree(select, session.getDatabase().isFileAccessAllowed());
-    checkTryCasts(select);
-    return select;
+    return (ObjectNode) result.path("statements").get(0).get("node");
   }
 
   /** DuckDB's optimizer removes a TRY_CAST that IS DISTINCT FROM compares with a null constant. */

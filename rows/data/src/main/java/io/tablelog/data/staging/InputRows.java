@@ -126,8 +126,7 @@ public final class InputRows {
   }
 
   /** Refuses input that cannot replace the rows for which the SQL {@code condition} is true. */
-  public void checkReplacement(String condition) {
-
+  public void checkReplacement(String condition, String conditionText) {
     if (queryTexts(
             "SELECT 1 FROM (%s) WHERE %s IS NOT TRUE LIMIT 1".formatted(selectRows(), condition))
         .isEmpty()) {
@@ -144,8 +143,7 @@ public final class InputRows {
         break;
       }
     }
-    throw new IllegalArgumentException(
-        location + " does not satisfy " + condition.replace("\n", ""));
+    throw new IllegalArgumentException(location + " does not satisfy (" + conditionText + ")");
   }
 
   /**

@@ -97,8 +97,9 @@ record ParquetLayout(Schema schema, Map<Field, Column> columns, boolean allowsOm
   }
 
   private String selectRows(List<Path> paths, boolean numbered) {
-    ParquetConverter converter =
-        new ParquetConverter(numbered ? ROW_NUMBER : "'?'", allowsOmissions);
+    ValueConverter converter =
+        new ValueConverter(
+            numbered ? "'row ' || (" + ROW_NUMBER + ")" : "'row ?'", "", allowsOmissions);
     String rows =
         "%s AS f(%s)".formatted(formatScan(paths), Sql.formatPositionalNames(columns.size()));
     return "SELECT %s FROM (SELECT *%s %s)"
@@ -123,7 +124,7 @@ record ParquetLayout(Schema schema, Map<Field, Column> columns, boolean allowsOm
     }
   }
 
-  private String convertColumn(ParquetConverter converter, Field field) {
+  private String convertColumn(ValueConverter converter, Field field) {
     Column column = columns.get(field);
     return column == null
         ? Sql.formatNull(field.type())

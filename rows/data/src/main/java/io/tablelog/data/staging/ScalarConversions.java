@@ -11,11 +11,11 @@ import io.tablelog.data.engine.ValueType;
  * Writes expressions that convert a scalar to a column's type, and are NULL if that would change
  * its value. DuckDB's own casts round, truncate and guess.
  */
-final class ScalarConversions {
+public final class ScalarConversions {
   private ScalarConversions() {}
 
   /** Converts a value of DuckDB's type {@code source}. */
-  static String convertValue(String value, String source, Type type) {
+  public static String convertValue(String value, String source, Type type) {
     String target = Sql.formatType(type);
     String cast = formatTryCast(value, target);
     String reversible = formatTryCast(cast, source) + " = " + value;

@@ -19,28 +19,34 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** Writes expressions that convert a Parquet value to a field's type, or raise an error. */
-final class ParquetConverter {
+/** Writes expressions that convert a typed value to a field's type, or raise an error. */
+public final class ValueConverter {
   private static final int MAX_QUOTED_LENGTH = 80;
   private static final ValueType ABSENT_MEMBER = new ValueType("INTEGER", Map.of());
 
-  private final String rowNumber;
+  private final String location;
+  private final String remedy;
   private final boolean allowsOmissions;
 
-  /** {@code rowNumber} is the expression that error messages give as the row. */
-  ParquetConverter(String rowNumber, boolean allowsOmissions) {
+  /**
+   * Creates a converter.
+   *
+   * @param location the SQL expression with which each error message starts
+   * @param remedy the text that ends the message about a value that would change
+   */
+  public ValueConverter(String location, String remedy, boolean allowsOmissions) {
+    this.location = location;
+    this.remedy = remedy;
     this.allowsOmissions = allowsOmissions;
-
-    this.rowNumber = rowNumber;
   }
 
-  /** Returns an expression that raises an error with the row number and {@code message}. */
+  /** Returns an expression that raises an error with the location and {@code message}. */
   private String raiseError(String message, String... moreExpressions) {
-    return "error(concat('row ', %s, %s))"
-        .formatted(rowNumber, String.join(", ", Lists.asList(quoteText(message), moreExpressions)));
+    return "error(concat(%s, %s))"
+        .formatted(location, String.join(", ", Lists.asList(quoteText(message), moreExpressions)));
   }
 
-  String convertField(String value, ValueType source, Field field, String path) {
+  public String convertField(String value, ValueType source, Field field, String path) {
     Type type = field.type();
     String converted = Sql.formatCast(convertOrNull(value, source, field, path), type);
 
@@ -49,7 +55,8 @@ final class ParquetConverter {
             ", column '" + path + "': ",
             "left(CAST(%s AS VARCHAR), %s)".formatted(value, MAX_QUOTED_LENGTH),
             quoteText(
-                " (%s) cannot be stored as %s without change".formatted(source.name(), type)));
+                " (%s) cannot be stored as %s without change%s"
+                    .formatted(source.name(), type, remedy)));
     String missing =
         field.nullable()
             ? "NULL"
@@ -85,12 +92,23 @@ final class ParquetConverter {
                   convertChild(item + "['value']", source.getChild("value"), map.value(), path));
       return "map_from_entries(" + transformList("map_entries(" + value + ")", item, entry) + ")";
     }
-    if (!(field.type() instanceof StructType struct) || !source.name().equals(ValueType.STRUCT)) {
+    if (!(field.type() instanceof StructType struct)
+        || !(source.isTuple() || source.name().equals(ValueType.STRUCT))) {
       return "NULL";
     }
+    List<String> names = List.copyOf(source.children().keySet());
+    checkArgument(
+        !source.isTuple() || names.size() == struct.fields().size(),
+        "the value of '%s' has %s members, expected %s",
+        path,
+        names.size(),
+        struct.fields().size());
     Map<Field, String> sourceNames = new HashMap<>();
-    for (String name : source.children().keySet()) {
-      Optional<Field> member = Field.findByName(struct.fields(), name);
+    for (String name : names) {
+      Optional<Field> member =
+          source.isTuple()
+              ? Optional.of(struct.fields().get(sourceNames.size()))
+              : Field.findByName(struct.fields(), name);
       checkArgument(member.isPresent(), "the table has no column '%s.%s'", path, name);
       sourceNames.put(member.get(), name);
     }
@@ -106,7 +124,9 @@ final class ParquetConverter {
               return name == null
                   ? convertChild("CAST(NULL AS INTEGER)", ABSENT_MEMBER, member, path)
                   : convertChild(
-                      "struct_extract(%s, %s)".formatted(value, quoteText(name)),
+                      "struct_extract(%s, %s)"
+                          .formatted(
+                              value, source.isTuple() ? names.indexOf(name) + 1 : quoteText(name)),
                       source.getChild(name),
                       member,
                       path);
