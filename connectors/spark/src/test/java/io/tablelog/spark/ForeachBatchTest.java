@@ -302,8 +302,8 @@ class ForeachBatchTest extends StreamFixture {
     Throwable error =
         runBesideConcurrentUpdate(
             (rows, epoch) -> callMergeOnAnotherThread(rows.localCheckpoint(), epoch));
-    KnownBugs.expectFailure(
-        "streams-copied-rows-skip-read-validation", () -> assertThat(error).isNotNull());
+    assertThat(error).hasStackTraceContaining("CommitConflictException");
+    assertThat(queryRows("SELECT p FROM output")).containsExactly("concurrent");
   }
 
   /**

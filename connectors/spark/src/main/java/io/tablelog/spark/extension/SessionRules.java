@@ -1,6 +1,8 @@
 package io.tablelog.spark.extension;
 
 import io.tablelog.spark.checkpoint.StoreCheckpointFileManager;
+import io.tablelog.spark.read.RddReads;
+import io.tablelog.spark.read.SessionReads;
 import io.tablelog.spark.write.HideOverwriteConditions;
 import io.tablelog.spark.write.KeepCommittedState;
 import io.tablelog.spark.write.PinReplayReads;
@@ -35,8 +37,10 @@ final class SessionRules {
     createHintRules().forEach(rule -> extensions.injectHintResolutionRule(session -> rule));
     extensions.injectResolutionRule(InstallHintRules::new);
     extensions.injectPreCBORule(session -> new HideOverwriteConditions());
+    extensions.injectPlannerStrategy(session -> new SessionReads.RecordScans());
     extensions.injectPlannerStrategy(session -> new SkipCommittedWrites());
     extensions.injectCheckRule(session -> CheckStatements::checkProvider);
+    extensions.injectCheckRule(session -> RddReads::recordOrigin);
     // Spark 4.2 may bind the parameter of an IDENTIFIER clause after the hint rules.
     extensions.injectResolutionRule(session -> new ResolveWriteTargets());
     extensions.injectResolutionRule(session -> new AlignAssignments());

@@ -39,13 +39,20 @@ public final class Procedures {
           new SqlProcedure(
               "merge",
               "Upserts a view or table by key, and redoes only what concurrent commits change.",
-              addBatchParameters(
-                  requireText("table"),
-                  requireText("source"),
-                  requireText("key"),
-                  allowValue("reservation", DataTypes.StringType),
-                  allowValue("max_rounds", DataTypes.IntegerType)),
+              ObjectArrays.concat(
+                  addBatchParameters(
+                      requireText("table"),
+                      requireText("source"),
+                      requireText("key"),
+                      allowValue("reservation", DataTypes.StringType),
+                      allowValue("max_rounds", DataTypes.IntegerType)),
+                  allowValue("read_version", DataTypes.StringType)),
               Procedures::mergeRows),
+          new SqlProcedure(
+              "current_version",
+              "Returns the version of the table's head.",
+              new ProcedureParameter[] {requireText("table")},
+              Procedures::readCurrentVersion),
           new SqlProcedure(
               "compact",
               "Rewrites small files into large ones.",
@@ -110,6 +117,11 @@ public final class Procedures {
                     () -> Upserts.createCommand(head, source, arguments.getNames("key")),
                     policy,
                     arguments.toOptions())));
+  }
+
+  private static Result readCurrentVersion(Warehouse warehouse, Arguments arguments) {
+    return new Result(
+        "version BIGINT", warehouse.loadHead(arguments.getText("table")).snapshot().getVersion());
   }
 
   private static Result compactFiles(Warehouse warehouse, Arguments arguments) {

@@ -13,34 +13,23 @@ import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.jobs.JobResult;
-import io.tablelog.spark.convert.HiddenColumn;
 import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableVersion;
-import io.tablelog.spark.session.VersionedTable;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.spark.sql.catalyst.expressions.Expression;
-import org.apache.spark.sql.catalyst.expressions.InputFileBlockLength;
-import org.apache.spark.sql.catalyst.expressions.InputFileBlockStart;
-import org.apache.spark.sql.catalyst.expressions.InputFileName;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.CommandExecutionMode;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
-import org.apache.spark.sql.execution.SparkPlan;
-import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanExec;
-import org.apache.spark.sql.execution.columnar.InMemoryRelation;
-import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
-import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
-import org.apache.spark.sql.execution.streaming.sources.ForeachBatchSink;
+import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.jspecify.annotations.Nullable;
-import scala.jdk.javaapi.OptionConverters;
 
 /**
  * What a write's query reads from the table that it writes. Spark plans INSERT ... SELECT as a
@@ -52,21 +41,55 @@ public final class ReadSet {
       new TreeNodeTag<>("tablelog.validatedVersion");
 
   private final TableVersion target;
+  private final boolean removesRows;
+  private final Optional<Long> readVersion;
+  private final Set<EarlierRead> rddReads = new HashSet<>();
   private final List<Predicate> predicates = new ArrayList<>();
   private final Set<Long> ownVersions = new HashSet<>();
   private @Nullable Snapshot oldestSnapshot;
   private @Nullable LogicalPlan microBatchPlan;
   private boolean dependsOnFileLayout;
 
-  private ReadSet(TableVersion target) {
+  private ReadSet(TableVersion target, boolean removesRows, Optional<Long> readVersion) {
     this.target = target;
+    this.removesRows = removesRows;
+    this.readVersion = readVersion;
+  }
+
+  /**
+   * Returns the read that a batch write declares with {@link ReadVersions}, if any.
+   *
+   * @param removesRows whether the write is an overwrite or a row change. Without a declaration,
+   *     those validate the reads behind their RDDs.
+   */
+  public static ReadSet findDeclaredReads(
+      TableVersion target, Map<String, String> options, boolean removesRows) {
+    ReadSet reads = new ReadSet(target, removesRows, ReadVersions.findReadVersion(options));
+    reads
+        .readVersion
+        .filter(version -> version != ReadVersions.NONE)
+        .ifPresent(
+            version ->
+                reads.addRead(
+                    EarlierRead.ofDeclaredVersion(target, version).advanceVersion(target)));
+    return reads;
   }
 
   /** Returns the reads of the SQL execution that runs on this thread. */
   public static ReadSet findReads(TableVersion target) {
+    return addStatement(createEmpty(target));
+  }
+
+  /** Like {@link #findReads(TableVersion)}, with those of {@link #findDeclaredReads}. */
+  public static ReadSet findReads(
+      TableVersion target, Map<String, String> options, boolean removesRows) {
+    return addStatement(findDeclaredReads(target, options, removesRows));
+  }
+
+  private static ReadSet addStatement(ReadSet reads) {
     QueryExecution statement =
         SQLExecution.getQueryExecution(DriverResources.getCurrent().getExecutionId());
-    ReadSet reads = findMicroBatchReads(target);
+    findForeachBatchQuery().ifPresent(reads::addMicroBatch);
     reads.addPlan(statement.optimizedPlan());
     DeferredQueries.listAllBranches(statement.optimizedPlan())
         .forEach(branch -> reads.addDeferredQueries(statement, branch));
@@ -81,10 +104,12 @@ public final class ReadSet {
   /** Returns the reads behind the rows of foreachBatch, or none on any other thread. */
   public static ReadSet findMicroBatchReads(TableVersion target) {
     ReadSet reads = createEmpty(target);
-    StreamingQueries.findCurrentQuery()
-        .filter(query -> query.sink() instanceof ForeachBatchSink)
-        .ifPresent(query -> reads.addMicroBatch(query.lastExecution().optimizedPlan()));
+    findForeachBatchQuery().ifPresent(reads::addMicroBatch);
     return reads;
+  }
+
+  private static Optional<StreamExecution> findForeachBatchQuery() {
+    return StreamingQueries.findCurrentQuery().filter(StreamingQueries::usesForeachBatch);
   }
 
   /**
@@ -92,7 +117,8 @@ public final class ReadSet {
    * commits up to the first that changes the table's rows have them, because later ones would
    * conflict with it.
    */
-  private void addMicroBatch(LogicalPlan plan) {
+  private void addMicroBatch(StreamExecution query) {
+    LogicalPlan plan = query.lastExecution().optimizedPlan();
     if (plan.getTagValue(getCommitTag()).isEmpty()) {
       addPlan(plan);
       microBatchPlan = plan;
@@ -102,12 +128,14 @@ public final class ReadSet {
   /** Records that a commit has validated these reads, unless {@code result} changed no rows. */
   public void recordCommit(JobResult result) {
     if (result.added().fileCount() + result.removed().fileCount() > 0) {
-      recordCommit();
+      recordCommit(result.version());
     }
   }
 
-  /** Records that a commit which changed the table has validated these reads. */
-  public void recordCommit() {
+  /** Records that the commit {@code version} changed the table and validated these reads. */
+  public void recordCommit(long version) {
+    rddReads.forEach(read -> read.addOwnCommit(version));
+    SessionReads.recordCommit(target, version);
     if (microBatchPlan != null) {
       microBatchPlan.setTagValue(getCommitTag(), true);
     }
@@ -118,10 +146,10 @@ public final class ReadSet {
   }
 
   public static ReadSet createEmpty(TableVersion target) {
-    return new ReadSet(target);
+    return new ReadSet(target, false, Optional.empty());
   }
 
-  /** Plans a query , and adds its reads. */
+  /** Plans a query, and adds its reads. */
   public QueryExecution planQuery(LogicalPlan plan) {
     QueryExecution query =
         SparkSession.active().sessionState().executePlan(plan, CommandExecutionMode.ALL());
@@ -153,62 +181,30 @@ public final class ReadSet {
     return dependsOnFileLayout;
   }
 
-  /** Adds the reads of an optimized plan. */
-  public void addPlan(LogicalPlan plan) {
-    plan.foreachWithSubqueries(
-        node -> {
-          dependsOnFileLayout |=
-              node.expressions().exists(root -> root.exists(ReadSet::describesInputFile));
-          if (node instanceof DataSourceV2ScanRelation relation
-              && relation.scan() instanceof FileScan scan) {
-            addRead(getValidatedVersion(relation, scan.getVersion()), scan.getPredicate());
-            dependsOnFileLayout |=
-                scan.getVersion().readsHeadOf(target)
-                    && scan.readSchema()
-                        .exists(
-                            column ->
-                                HiddenColumn.dependsOnFileLayout(
-                                    target.getSchema(), column.name()));
-          } else if (node instanceof DataSourceV2ScanRelation relation
-              && relation.scan() instanceof QueryScanBuilder.CountScan count
-              && relation.relation().table() instanceof VersionedTable table) {
-            addRead(getValidatedVersion(relation, table.getTableVersion()), count.predicate());
-          } else if (node instanceof DataSourceV2ScanRelation relation) {
-            addPlan(relation.relation());
-          } else if (node instanceof DataSourceV2Relation relation
-              && relation.table() instanceof VersionedTable table) {
-            addRead(table.getTableVersion(), Predicates.alwaysTrue());
-
-          } else if (node instanceof InMemoryRelation cached) {
-            addPlan(
-                findOptimizedPlan(cached.cachedPlan()).orElse(cached.cacheBuilder().logicalPlan()));
-          }
-          return scala.runtime.BoxedUnit.UNIT;
-        });
-  }
-
   /**
-   * Returns the plan from which Spark derived {@code physical}. Spark moves an analyzed plan to
-   * other versions of its tables before it optimizes it.
+   * Adds the reads of an optimized plan.
+   *
+   * @throws CommitConflictException if the rows behind one of its validated RDDs have changed
    */
-  private static Optional<LogicalPlan> findOptimizedPlan(SparkPlan physical) {
-    if (physical instanceof AdaptiveSparkPlanExec adaptive) {
-      return findOptimizedPlan(adaptive.inputPlan());
+  public void addPlan(LogicalPlan plan) {
+    PlanInputs inputs = new PlanInputs(plan);
+    inputs.getScans().forEach(this::addRead);
+    for (EarlierRead read : RddReads.findReads(inputs.getRdds())) {
+      if (read.readsTable(target) && rddReads.add(read) && requiresValidation(read)) {
+        addRead(read.advanceVersion(target));
+      }
     }
-    return physical.logicalLink().isEmpty() && physical.children().size() == 1
-        ? findOptimizedPlan(physical.children().head())
-        : OptionConverters.toJava(physical.logicalLink());
   }
 
-  private static TableVersion getValidatedVersion(
-      DataSourceV2ScanRelation scan, TableVersion scanned) {
-    return scan.relation().getTagValue(VALIDATED_VERSION).getOrElse(() -> scanned);
+  private boolean requiresValidation(EarlierRead read) {
+    // Where the stream is known, addMicroBatch decides which of its writes have its reads.
+    return readVersion.isEmpty()
+        && (read.isMicroBatchRead() ? findForeachBatchQuery().isEmpty() : removesRows);
   }
 
-  private static boolean describesInputFile(Expression node) {
-    return node instanceof InputFileName
-        || node instanceof InputFileBlockStart
-        || node instanceof InputFileBlockLength;
+  private void addRead(TableRead read) {
+    addRead(read.version(), read.predicate());
+    dependsOnFileLayout |= read.dependsOnFileLayout() && read.version().readsHeadOf(target);
   }
 
   /** Lets these reads precede a commit of an earlier branch of the same multi-insert. */
@@ -283,15 +279,19 @@ public final class ReadSet {
 
   private void checkUnchanged(Change commit) {
     long version = commit.entry().version();
-    if (!ownVersions.contains(version)
-        && (commit.entry().kind() != HistoryEntry.Kind.COMPACTION || dependsOnFileLayout)
-        && !(commit.addedFiles().isEmpty() && commit.removedFiles().isEmpty())) {
+    if (!ownVersions.contains(version) && changesResult(commit, dependsOnFileLayout)) {
       throw new CommitConflictException(
           "Version %s changed rows that this branch of the statement read. Earlier branches have committed as versions %s."
               .formatted(version, ownVersions),
           version,
           List.of());
     }
+  }
+
+  /** Returns whether {@code commit}, with only the files that match a scan, changed its result. */
+  static boolean changesResult(Change commit, boolean dependsOnFileLayout) {
+    return (commit.entry().kind() != HistoryEntry.Kind.COMPACTION || dependsOnFileLayout)
+        && !(commit.addedFiles().isEmpty() && commit.removedFiles().isEmpty());
   }
 
   /** Records these reads in the commit that replaces their table. */

@@ -40,7 +40,13 @@ public final class StatementRunner {
   /** The reads behind the rows of foreachBatch, which a second attempt cannot repeat. */
   private final ReadSet microBatchReads;
 
-  private StatementRunner(TableVersion target, Supplier<LogicalPlan> createCommand) {
+  private final Map<String, String> options;
+  private ReadSet lastAttemptReads;
+
+  private StatementRunner(
+      TableVersion target, Supplier<LogicalPlan> createCommand, Map<String, String> options) {
+    this.options = options;
+    this.lastAttemptReads = ReadSet.createEmpty(target);
     this.command = Suppliers.memoize(createCommand::get);
     this.target = target;
     this.microBatchReads = ReadSet.findMicroBatchReads(target);
@@ -49,15 +55,12 @@ public final class StatementRunner {
   /**
    * Runs an analyzed command whose first child has the columns of {@code target}.
    *
-   * @param batchOptions the batch id, or empty for that of the session
+   * @param options the batch id and the read version, or empty for those of the session
    */
   @CanIgnoreReturnValue
   public static JobResult runCommand(
-      TableVersion target,
-      LogicalPlan command,
-      RedoPolicy policy,
-      Map<String, String> batchOptions) {
-    return runCommand(target, getOperation(command), () -> command, policy, batchOptions);
+      TableVersion target, LogicalPlan command, RedoPolicy policy, Map<String, String> options) {
+    return runCommand(target, getOperation(command), () -> command, policy, options);
   }
 
   /** Like the other form, but calls {@code createCommand} only if the batch is not committed. */
@@ -66,15 +69,15 @@ public final class StatementRunner {
       String operation,
       Supplier<LogicalPlan> createCommand,
       RedoPolicy policy,
-      Map<String, String> batchOptions) {
+      Map<String, String> options) {
     target.checkWritable();
     WriteOptions.checkSessionSettings();
-    StatementRunner runner = new StatementRunner(target, createCommand);
+    StatementRunner runner = new StatementRunner(target, createCommand, options);
     JobResult result =
         BatchIds.commitJob(
-            new RowChangeJob(target.table(), operation, policy, runner::prepareAttempt),
-            batchOptions);
+            new RowChangeJob(target.table(), operation, policy, runner::prepareAttempt), options);
     runner.microBatchReads.recordCommit(result);
+    runner.lastAttemptReads.recordCommit(result);
     return result;
   }
 
@@ -91,7 +94,9 @@ public final class StatementRunner {
     TableVersion version =
         addedColumns.canExtend(command.get()) ? target.withSnapshot(snapshot) : target;
     version.applySchemaChanges(transaction);
-    ReadSet reads = ReadSet.createEmpty(version);
+    ReadSet reads =
+        ReadSet.findDeclaredReads(version.withSnapshot(snapshot), options, /* removesRows= */ true);
+    lastAttemptReads = reads;
     reads.addUnchangedReads(microBatchReads);
     // The source and the clauses are optimized separately, but must agree on the current time.
     LogicalPlan fixedCommand = ComputeCurrentTime.apply(useCachedSource(moveToSnapshot(snapshot)));

@@ -15,6 +15,7 @@ import io.tablelog.jobs.TableJob;
 import io.tablelog.spark.option.OptionSet;
 import io.tablelog.spark.option.OptionSpec;
 import io.tablelog.spark.option.OptionValues;
+import io.tablelog.spark.read.ReadVersions;
 import io.tablelog.spark.session.StreamingQueries;
 import java.util.List;
 import java.util.Map;
@@ -142,6 +143,7 @@ public final class BatchIds {
         .filter(
             setting ->
                 setting.getKey().startsWith(prefix)
+                    && !setting.getKey().equals(ReadVersions.SETTING)
                     && !setting.getKey().startsWith(CommitReports.PREFIX)
                     && !setting.getKey().equals(ForeachBatchRetries.TIMEOUT_SETTING))
         .collect(

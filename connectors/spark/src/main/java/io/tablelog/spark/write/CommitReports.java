@@ -1,6 +1,7 @@
 package io.tablelog.spark.write;
 
 import io.tablelog.client.Committed;
+import io.tablelog.spark.read.ReadVersions;
 import io.tablelog.spark.session.DriverResources;
 import java.util.Map;
 import org.apache.spark.sql.SparkSession;
@@ -32,6 +33,7 @@ public final class CommitReports {
 
   static void storeCommit(Committed committed) {
     SQLConf settings = SparkSession.active().sessionState().conf();
+    settings.unsetConf(ReadVersions.SETTING);
     describeCommit(committed)
         .forEach((name, value) -> settings.setConfString(PREFIX + name, value));
   }

@@ -138,10 +138,7 @@ public final class CreationWrite extends PartitionedWrite implements RetryableWr
     return new FileBatchWrite(
         new TaskWriterFactory(
             table, creation.getFileAllocator(), options.getFileLimits(), conversion),
-        files -> {
-          commitFiles(creation, files, batch);
-          reads.ifPresent(ReadSet::recordCommit);
-        });
+        files -> commitFiles(creation, files, batch, reads));
   }
 
   private TableCreation beginCreation() {
@@ -161,8 +158,8 @@ public final class CreationWrite extends PartitionedWrite implements RetryableWr
   }
 
   /** The new definition has a copy of the properties, and may have one of the columns. */
-  private static ReadSet recordReads(TableVersion replaced, TableCreation creation) {
-    ReadSet reads = ReadSet.findReads(replaced);
+  private ReadSet recordReads(TableVersion replaced, TableCreation creation) {
+    ReadSet reads = ReadSet.findReads(replaced, rawOptions, /* removesRows= */ true);
     reads.recordReads(creation);
     DefinitionCheck schemaCheck = reads.createSchemaCheck();
     Map<String, String> copiedProperties = replaced.getDefinition().getProperties();
@@ -175,7 +172,11 @@ public final class CreationWrite extends PartitionedWrite implements RetryableWr
     return reads;
   }
 
-  private void commitFiles(TableCreation creation, List<DataFile> files, Optional<BatchId> batch) {
+  private void commitFiles(
+      TableCreation creation,
+      List<DataFile> files,
+      Optional<BatchId> batch,
+      Optional<ReadSet> reads) {
     creation.addFiles(files);
     try {
       Committed committed =
@@ -183,6 +184,7 @@ public final class CreationWrite extends PartitionedWrite implements RetryableWr
       if (committed.duplicate() && batch.isPresent()) {
         checkRetry(target.warehouse(), target.name(), batch.get(), getOperation(), committed);
       }
+      reads.ifPresent(validated -> validated.recordCommit(committed.version()));
       CommitReports.reportCommit(target.name(), committed);
     } catch (TableExistsException e) {
       if (target.action() != ExistingTableAction.IGNORE) {

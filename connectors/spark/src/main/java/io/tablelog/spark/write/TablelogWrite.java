@@ -72,7 +72,7 @@ final class TablelogWrite extends PartitionedWrite implements RetryableWrite {
         InputColumns.addCheck(InputColumns.createConversion(version, info.schema()), condition);
     Optional<BatchId> batch = BatchIds.takeBatchId(info.options());
     checkLaterBranches(branches, batch);
-    ReadSet reads = ReadSet.findReads(version);
+    ReadSet reads = ReadSet.findReads(version, info.options(), overwrites);
     branches.keySet().stream()
         .filter(branch -> branch.target.readsHeadOf(version))
         .forEach(branch -> branch.committedVersion.ifPresent(reads::addOwnCommit));

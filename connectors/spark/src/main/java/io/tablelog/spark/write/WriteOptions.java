@@ -8,6 +8,7 @@ import io.tablelog.spark.convert.RowCondition;
 import io.tablelog.spark.option.OptionSet;
 import io.tablelog.spark.option.OptionSpec;
 import io.tablelog.spark.option.OptionValues;
+import io.tablelog.spark.read.ReadVersions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +52,7 @@ public final class WriteOptions {
               OVERWRITE_MODE,
               MERGE_SCHEMA,
               OVERWRITE_SCHEMA,
+              ReadVersions.OPTION,
               OptionSpec.ofChoice("isolation-level", "serializable"))
           .withOptions(FILE_OPTIONS)
           .withOptions(BatchIds.OPTIONS)

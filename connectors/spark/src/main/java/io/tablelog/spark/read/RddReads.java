@@ -1,0 +1,77 @@
+package io.tablelog.spark.read;
+
+import com.google.common.collect.MapMaker;
+import com.google.common.graph.Traverser;
+import io.tablelog.spark.convert.Seqs;
+import io.tablelog.spark.session.DriverResources;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.spark.Dependency;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.LogicalRDD;
+import org.apache.spark.sql.execution.QueryExecution;
+import org.apache.spark.sql.execution.SQLExecutionRDD;
+import org.apache.spark.sql.execution.streaming.runtime.IncrementalExecution;
+import scala.runtime.BoxedUnit;
+
+/** Finds the scans from which an RDD was computed. */
+public final class RddReads {
+  /** For checkpoints and micro-batches. A stored plan would keep earlier checkpoints reachable. */
+  private static final Map<RDD<?>, Set<EarlierRead>> EXACT_READS =
+      new MapMaker().weakKeys().makeMap();
+
+  /**
+   * For the other results of queries, whose lineage omits the input of a broadcast or a subquery.
+   */
+  private static final Map<RDD<?>, List<EarlierRead>> POSSIBLE_READS =
+      new MapMaker().weakKeys().makeMap();
+
+  private RddReads() {}
+
+  /**
+   * Records the reads behind {@code plan} if that is a new checkpoint or micro-batch. Spark
+   * analyzes such a plan within the SQL execution of its query.
+   */
+  public static BoxedUnit recordOrigin(LogicalPlan plan) {
+    if (plan instanceof LogicalRDD rows && !EXACT_READS.containsKey(rows.rdd())) {
+      DriverResources.getCurrent()
+          .findExecution()
+          .filter(
+              query -> rows.output().nonEmpty() && query.analyzed().output().equals(rows.output()))
+          .ifPresent(query -> EXACT_READS.put(rows.rdd(), findQueryReads(query)));
+    }
+    return BoxedUnit.UNIT;
+  }
+
+  private static Set<EarlierRead> findQueryReads(QueryExecution query) {
+    PlanInputs inputs = new PlanInputs(query.optimizedPlan());
+    Set<EarlierRead> reads = findReads(inputs.getRdds());
+    inputs
+        .getScans()
+        .forEach(scan -> reads.add(new EarlierRead(scan, query instanceof IncrementalExecution)));
+    return reads;
+  }
+
+  static Set<EarlierRead> findReads(List<RDD<?>> rdds) {
+    Set<EarlierRead> reads = new LinkedHashSet<>();
+    for (RDD<?> rdd :
+        Traverser.<RDD<?>>forGraph(RddReads::listUntracedParents).breadthFirst(rdds)) {
+      Set<EarlierRead> exactReads = EXACT_READS.get(rdd);
+      if (exactReads != null) {
+        reads.addAll(exactReads);
+      } else if (rdd instanceof SQLExecutionRDD || rdd.isCheckpointed()) {
+        reads.addAll(POSSIBLE_READS.computeIfAbsent(rdd, SessionReads::listReadsBefore));
+      }
+    }
+    return reads;
+  }
+
+  private static List<RDD<?>> listUntracedParents(RDD<?> rdd) {
+    return EXACT_READS.containsKey(rdd)
+        ? List.of()
+        : Seqs.stream(rdd.dependencies()).<RDD<?>>map(Dependency::rdd).toList();
+  }
+}

@@ -1,0 +1,209 @@
+package io.tablelog.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.List;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.Row;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Writes of rows that an earlier query has read from the target. */
+class EarlierReadTest extends SparkFixture {
+  private static final String MERGE =
+      "MERGE INTO t USING v ON t.id = v.id WHEN MATCHED THEN UPDATE SET *";
+
+  enum Copy {
+    LOCAL_CHECKPOINT,
+    LAZY_CHECKPOINT,
+    NESTED_CHECKPOINT,
+    RDD,
+    BROADCAST_RDD,
+    CHECKPOINTED_RDD,
+    OBJECT_RDD
+  }
+
+  @BeforeEach
+  void createTable() {
+    runSql("CREATE TABLE t AS SELECT 1L AS id");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keepsAnAppendThatFollowsTheRead(Copy copy) {
+    Dataset<Row> rows = copyRows(copy, "TABLE t");
+    runSql("INSERT INTO t VALUES (2)", "SELECT * FROM t");
+
+    assertConflict(() -> rows.write().mode("overwrite").saveAsTable("t"));
+    for (String statement :
+        List.of(
+            "INSERT OVERWRITE t TABLE v",
+            "REPLACE TABLE t AS SELECT id, 1 AS added FROM v",
+            "DELETE FROM t WHERE id NOT IN (TABLE v)",
+            "CALL lake.system.merge('t', 'v', 'id')",
+            MERGE + " WHEN NOT MATCHED BY SOURCE THEN DELETE")) {
+      assertConflict(() -> runSql(statement));
+    }
+    assertIds("1", "2");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOCAL_CHECKPOINT", "RDD"})
+  void keepsAnAppendDuringTheWrite(Copy copy) {
+    for (String statement :
+        List.of(
+            "INSERT OVERWRITE t SELECT run_hook(id) FROM v",
+            "MERGE INTO t USING (SELECT run_hook(id) k FROM v) ON id = k WHEN NOT MATCHED BY SOURCE THEN DELETE")) {
+      spark = createSession();
+      copyRows(copy, "SELECT id + 10 AS id FROM t");
+      registerHook(runConcurrently("INSERT INTO t VALUES (2)"));
+      assertConflict(() -> runSql(statement));
+    }
+    assertIds("1", "2", "2");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOCAL_CHECKPOINT", "RDD"})
+  void acceptsUnrelatedCommitsAndEarlierWritesOfTheSameRows(Copy copy) {
+    assertThat(queryRows("SELECT * FROM t WHERE id < 10")).hasSize(1);
+    runSql("INSERT INTO t VALUES (2)");
+    copyRows(copy, "SELECT * FROM t WHERE id < 10");
+    runConcurrently("CALL lake.system.compact('t')").run();
+    runConcurrently("INSERT INTO t VALUES (20)").run();
+
+    runSql(
+        MERGE, "INSERT INTO t TABLE v", "INSERT INTO t REPLACE WHERE id < 10 SELECT id + 2 FROM v");
+
+    assertIds("3", "4", "20");
+  }
+
+  @Test
+  void ignoresTheSessionsOtherReadsForACheckpointOrAnRddWithoutAQuery() {
+    assertIds("1");
+    runConcurrently("INSERT INTO t VALUES (2)").run();
+
+    copyRows(Copy.NESTED_CHECKPOINT, "SELECT id + 2 AS id FROM t");
+    runSql("INSERT OVERWRITE t TABLE v");
+    assertIds("3", "4");
+    spark
+        .createDataset(
+            spark.sparkContext().range(7, 8, 1, 1).toJavaRDD().map(Long.class::cast).rdd(),
+            Encoders.LONG())
+        .write()
+        .mode("overwrite")
+        .insertInto("t");
+    assertIds("7");
+  }
+
+  @Test
+  void validatesAnRddOfRowsThatAnotherSessionCached() {
+    runSql("CACHE TABLE t");
+    spark = createSession();
+    copyRows(Copy.RDD, "TABLE t");
+    runSql("INSERT INTO t VALUES (2)");
+
+    assertConflict(() -> runSql("INSERT OVERWRITE t TABLE v"));
+  }
+
+  @Test
+  void appendsACheckpointWithoutValidation() {
+    copyRows(Copy.LOCAL_CHECKPOINT, "TABLE t");
+    runSql("DELETE FROM t", "INSERT INTO t TABLE v");
+    assertIds("1");
+  }
+
+  @Test
+  void keepsTheRowsOfATableThatWasCreatedAgain() {
+    copyRows(Copy.LOCAL_CHECKPOINT, "TABLE t");
+    runSql(
+        "DROP TABLE t",
+        "CREATE TABLE t (id BIGINT)",
+        "INSERT OVERWRITE t TABLE v",
+        "INSERT INTO t VALUES (2)");
+
+    assertConflict(() -> runSql("INSERT OVERWRITE t TABLE v"));
+    assertIds("1", "2");
+  }
+
+  @Test
+  void validatesTheDeclaredVersionOfCollectedRows() {
+    String version = queryRows("CALL lake.system.current_version('t')").get(0);
+    Dataset<Row> rows =
+        spark.createDataFrame(spark.table("t").collectAsList(), spark.table("t").schema());
+    rows.createOrReplaceTempView("v");
+    runSql("INSERT INTO t VALUES (2)");
+
+    assertConflict(
+        () -> rows.write().mode("overwrite").option("read-version", version).saveAsTable("t"));
+    assertConflict(() -> rows.writeTo("t").option("readVersion", version).append());
+    assertConflict(() -> runSql("CALL lake.system.merge('t', 'v', 'id', read_version => '2')"));
+    runSql("SET `spark.tablelog.read-version`=" + version);
+    assertConflict(() -> runSql(MERGE));
+    assertConflict(() -> runSql("DELETE FROM t WHERE id <> 1"));
+    assertThatThrownBy(() -> rows.writeTo("t").option("read-version", 99).append())
+        .hasMessageContaining("99");
+    assertThatThrownBy(() -> rows.writeTo("t").option("read-version", 0).append())
+        .hasMessageContaining("a version number or none");
+    assertIds("1", "2");
+
+    runSql(
+        "SET `spark.tablelog.read-version`=3", "DELETE FROM t WHERE id = 1", "UPDATE t SET id = 5");
+    assertIds("5");
+  }
+
+  @Test
+  void replacesTheReadsOfAnRddWithTheDeclaration() {
+    assertIds("1");
+    runConcurrently("INSERT INTO t VALUES (2)").run();
+    copyRows(Copy.RDD, "TABLE t");
+
+    assertConflict(() -> runSql("INSERT OVERWRITE t TABLE v"));
+    runSql(
+        "INSERT OVERWRITE t WITH ('read-version' = '3') TABLE v",
+        "INSERT INTO t VALUES (3)",
+        "INSERT OVERWRITE t WITH ('read-version' = 'none') TABLE v");
+    assertIds("1", "2");
+  }
+
+  /** Returns the rows of {@code query} without its plan, and stores them as the view {@code v}. */
+  @CanIgnoreReturnValue
+  private Dataset<Row> copyRows(Copy copy, String query) {
+    Dataset<Row> rows = spark.sql(query);
+    spark.sparkContext().setCheckpointDir(directory.resolve("checkpoints").toString());
+    Dataset<Row> result =
+        switch (copy) {
+          case LOCAL_CHECKPOINT -> rows.localCheckpoint();
+          case LAZY_CHECKPOINT -> rows.checkpoint(false);
+          case NESTED_CHECKPOINT -> rows.localCheckpoint().distinct().localCheckpoint();
+          case RDD -> spark.createDataFrame(rows.javaRDD().map(row -> row), rows.schema());
+          case BROADCAST_RDD ->
+              spark.createDataFrame(
+                  spark.range(9).join(rows.hint("broadcast"), "id").rdd(), rows.schema());
+          case CHECKPOINTED_RDD -> {
+            JavaRDD<Row> rdd = rows.javaRDD().map(row -> row);
+            rdd.checkpoint();
+            assertThat(rdd.count()).isPositive();
+            yield spark.createDataFrame(rdd, rows.schema());
+          }
+          case OBJECT_RDD ->
+              spark.createDataset(rows.as(Encoders.LONG()).rdd(), Encoders.LONG()).toDF("id");
+        };
+    result.createOrReplaceTempView("v");
+    return result;
+  }
+
+  private static void assertConflict(ThrowingCallable write) {
+    assertThatThrownBy(write).hasStackTraceContaining("CommitConflictException");
+  }
+
+  private void assertIds(String... ids) {
+    assertThat(queryRows("TABLE t")).containsExactlyInAnyOrder(ids);
+  }
+}
