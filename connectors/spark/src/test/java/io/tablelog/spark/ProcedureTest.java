@@ -3,8 +3,11 @@ package io.tablelog.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tablelog.client.LeaseInfo;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,6 +95,19 @@ class ProcedureTest extends SparkFixture {
     assertThat(queryRows("SELECT id FROM t WHERE p = 'a'")).containsExactly("0", "1", "2");
     assertThat(queryRows("CALL lake.system.compact('t')")).containsExactly("5,1,2,0");
     assertRows("0,a,more", "1,a,old", "2,a,old", "3,b,old", "4,b,more", "null,b,old", "50,c,old");
+  }
+
+  @Test
+  void releasesTheLeaseOfACompactionWhoseJobFails() throws Exception {
+    runSql("INSERT INTO t VALUES (0, 'a', 'more')");
+    var table = catalog.loadTable("t");
+    for (var file : listFiles("t")) {
+      Files.delete(Path.of(table.getLocation(file)));
+    }
+
+    assertThatThrownBy(() -> runSql("CALL lake.system.compact('t')"))
+        .hasStackTraceContaining("Job aborted");
+    assertThat(table.getLeases()).noneMatch(lease -> lease.kind() == LeaseInfo.Kind.TRANSACTION);
   }
 
   @Test

@@ -69,7 +69,8 @@ final class CompactionPass {
           new CompactionCommit(transaction, table.getObjectStore(), fileStores, readTime),
           omitDeclared(copies, FileCopy::getPartition, claims),
           claims);
-    } catch (RuntimeException | Error e) {
+    } catch (Throwable e) {
+      // A copier that calls Scala code, as in Spark, throws undeclared checked exceptions.
       transaction.close();
       throw e;
     }
