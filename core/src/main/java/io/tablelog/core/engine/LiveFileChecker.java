@@ -1,17 +1,17 @@
 package io.tablelog.core.engine;
 
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.TableHeader;
+import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** Checks the files of one version against each other and against its header. Not thread-safe. */
 final class LiveFileChecker {
   private final TableHeader header;
   private final Consumer<String> problems;
-  private final RangeSet<Long> rowIds = TreeRangeSet.create();
+  private final LongStream.Builder firstRowIds = LongStream.builder();
+  private final LongStream.Builder endRowIds = LongStream.builder();
   private String previousPath = "";
   private long digest;
   private long liveRowCount;
@@ -34,11 +34,11 @@ final class LiveFileChecker {
     deletedRowCount += file.getDeletedRowCount();
     file.getAttributes()
         .firstRowId()
-        .ifPresent(
-            first -> addRowIds(path, Range.closedOpen(first, first + file.getPhysicalRowCount())));
+        .ifPresent(first -> addRowIds(path, first, first + file.getPhysicalRowCount()));
   }
 
   void checkTotals() {
+    checkRowIdOverlaps();
     if (digest != header.getFileDigest()) {
       problems.accept(
           "The file index of version %d does not match the log's digest"
@@ -56,12 +56,30 @@ final class LiveFileChecker {
     }
   }
 
-  private void addRowIds(String path, Range<Long> range) {
-    if (range.upperEndpoint() > header.getNextRowId() || rowIds.intersects(range)) {
+  private void addRowIds(String path, long firstId, long endId) {
+    if (endId > header.getNextRowId()) {
       problems.accept(
-          "File %s has rowIds=%s, which overlap another file's or exceed nextRowId=%d"
-              .formatted(path, range, header.getNextRowId()));
+          "File %s has rowIds=[%d, %d), which exceed nextRowId=%d"
+              .formatted(path, firstId, endId, header.getNextRowId()));
     }
-    rowIds.add(range);
+    if (firstId < endId) {
+      firstRowIds.add(firstId);
+      endRowIds.add(endId);
+    }
+  }
+
+  /** The sorted starts and the sorted ends of disjoint ranges alternate. */
+  private void checkRowIdOverlaps() {
+    long[] firstIds = firstRowIds.build().toArray();
+    long[] endIds = endRowIds.build().toArray();
+    Arrays.sort(firstIds);
+    Arrays.sort(endIds);
+    for (int index = 1; index < firstIds.length; index++) {
+      if (firstIds[index] < endIds[index - 1]) {
+        problems.accept(
+            "The row ids of the file with firstRowId=%d overlap another file's"
+                .formatted(firstIds[index]));
+      }
+    }
   }
 }

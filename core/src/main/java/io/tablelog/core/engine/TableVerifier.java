@@ -3,6 +3,7 @@ package io.tablelog.core.engine;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.tablelog.core.checkpoint.Baselines;
 import io.tablelog.core.checkpoint.StateLoader;
@@ -11,7 +12,7 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.Baseline;
-import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.PartReference;
 import io.tablelog.core.head.HeadProbe;
 import io.tablelog.core.head.LogFollower;
@@ -32,34 +33,20 @@ import io.tablelog.core.state.StateTransition;
 import io.tablelog.core.state.TableState;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** One check of a table: the whole log, the current file index, and the retained data files. */
 final class TableVerifier {
   private static final int MAXIMUM_PROBLEM_COUNT = 100;
   private static final int PAGE_BYTE_COUNT = 4 << 20;
-  private static final int CACHE_BYTE_COUNT = 64 << 20;
+  private static final int CACHE_BYTE_COUNT = 32 << 20;
   private static final int IMPORTED_FILE_CONCURRENCY = 64;
   private static final int STAGED_PART_CONCURRENCY = 8;
-
-  /**
-   * The size of a data file is exact. That of a Puffin object is at least the end of each vector.
-   */
-  private record Expectation(long byteCount, boolean isExact, long lastVersion) {
-    Expectation mergeWith(Expectation other) {
-      return new Expectation(
-          Math.max(byteCount, other.byteCount), isExact, Math.max(lastVersion, other.lastVersion));
-    }
-
-    boolean acceptsSize(long actualByteCount) {
-      return isExact ? actualByteCount == byteCount : actualByteCount >= byteCount;
-    }
-  }
 
   private final LogFollower follower;
   private final HeadProbe probe;
@@ -69,7 +56,7 @@ final class TableVerifier {
 
   private final ImportedFiles importedFiles;
   private final Set<String> problems = new LinkedHashSet<>();
-  private final Map<String, Expectation> unseenFiles = new TreeMap<>();
+  private ExpectedSizes expectedSizes = new ExpectedSizes();
   private ControlState replayed = ControlState.EMPTY;
   private Baseline baseline = Baseline.getDefaultInstance();
   private long replayedChecksum;
@@ -79,7 +66,6 @@ final class TableVerifier {
 
   private long version;
   private long sequence;
-  private long fileCount;
 
   /** Uses caches of its own, so that it sees what is stored now. */
   private TableVerifier(
@@ -138,7 +124,9 @@ final class TableVerifier {
     checked = Futures.recoverFailure(checked, CorruptLogException.class, this::reportFailure);
     checked = Futures.recoverFailure(checked, DamagedPartException.class, this::reportFailure);
     return checked.thenApply(
-        unused -> new Verification(version, sequence, fileCount, List.copyOf(problems)));
+        unused ->
+            new Verification(
+                version, sequence, expectedSizes.getObjectCount(), List.copyOf(problems)));
   }
 
   private CompletableFuture<Void> reportFailure(RuntimeException failure) {
@@ -151,25 +139,14 @@ final class TableVerifier {
     sequence = state.getSequence();
     redactedSequence = state.getHeader().getErasure().getProgress().getRedactedSequence();
     baseline = state.getHeader().getErasure().getBaseline();
-    unseenFiles.clear();
-    ByteString[] token = {ByteString.EMPTY};
+    expectedSizes = new ExpectedSizes();
     LiveFileChecker liveFiles = new LiveFileChecker(state.getHeader(), this::reportProblem);
-    return Futures.repeatStep(
-            () ->
-                state
-                    .files()
-                    .scanFiles(
-                        BoundPredicate.ALWAYS_TRUE,
-                        StatisticsSelection.ALL,
-                        token[0],
-                        PAGE_BYTE_COUNT)
-                    .thenApply(
-                        page -> {
-                          page.files().forEach(file -> expectFile(file, Long.MAX_VALUE));
-                          page.files().forEach(liveFiles::addFile);
-                          token[0] = page.resumeToken();
-                          return !token[0].isEmpty();
-                        }))
+    return visitLiveFiles(
+            state,
+            files -> {
+              files.forEach(liveFiles::addFile);
+              return expectFiles(files);
+            })
         .thenCompose(
             unused ->
                 state.hasCurrentBase()
@@ -191,9 +168,7 @@ final class TableVerifier {
   }
 
   private CompletableFuture<Void> checkLog(TableState state) {
-    // The versions of an earlier incarnation can be neither read nor restored.
-    long oldestVersion =
-        Math.max(state.getHeader().getRetention().getVersion(), state.getHeader().getIncarnation());
+    long oldestVersion = getOldestVersion(state);
     return log.visitRange(
         1,
         state.getSequence(),
@@ -231,22 +206,48 @@ final class TableVerifier {
     }
     replayed = StateTransition.replayLogFile(replayed, replayedChecksum, file);
     replayedChecksum = file.checksum();
-    List<Entry> removals =
+    return visitRemovedFiles(file, oldestVersion, this::expectFiles);
+  }
+
+  /** The versions of an earlier incarnation can be neither read nor restored. */
+  private static long getOldestVersion(TableState state) {
+    return Math.max(
+        state.getHeader().getRetention().getVersion(), state.getHeader().getIncarnation());
+  }
+
+  private static CompletableFuture<Void> visitLiveFiles(
+      TableState state, Function<Iterable<DataFile>, CompletableFuture<?>> visitor) {
+    ByteString[] token = {ByteString.EMPTY};
+    return Futures.repeatStep(
+        () ->
+            state
+                .files()
+                .scanFiles(
+                    BoundPredicate.ALWAYS_TRUE, StatisticsSelection.ALL, token[0], PAGE_BYTE_COUNT)
+                .thenCompose(
+                    page -> {
+                      token[0] = page.resumeToken();
+                      return visitor.apply(page.files()).thenApply(unused -> !token[0].isEmpty());
+                    }));
+  }
+
+  /** Visits the files that {@code file} removes from the versions from {@code oldestVersion} on. */
+  private CompletableFuture<Boolean> visitRemovedFiles(
+      LogFile file,
+      long oldestVersion,
+      Function<Iterable<DataFile>, CompletableFuture<?>> visitor) {
+    List<FileSet> removals =
         file.getEntries().stream()
-            .filter(
-                entry ->
-                    entry.getVersion() > oldestVersion
-                        && entry.getData().getRemoved().getFileCount() > 0)
+            .filter(entry -> entry.getVersion() > oldestVersion)
+            .map(entry -> entry.getData().getRemoved())
+            .filter(removed -> removed.getFileCount() > 0)
             .toList();
     return Futures.mapConcurrently(
             removals,
             1,
-            entry ->
-                FileSets.loadFiles(entry.getData().getRemoved(), parts, part -> true)
-                    .thenAccept(
-                        lists ->
-                            Iterables.concat(lists)
-                                .forEach(removed -> expectFile(removed, entry.getVersion() - 1))))
+            removed ->
+                FileSets.loadFiles(removed, parts, part -> true)
+                    .thenCompose(lists -> visitor.apply(Iterables.concat(lists)).thenRun(() -> {})))
         .thenApply(unused -> true);
   }
 
@@ -276,99 +277,85 @@ final class TableVerifier {
             });
   }
 
-  private void expectFile(DataFile file, long lastVersion) {
-
-    unseenFiles.merge(
-        file.getPhysicalPath(),
-        new Expectation(file.getByteCount(), /* isExact= */ true, lastVersion),
-        Expectation::mergeWith);
-    file.findDeletionVector()
-        .ifPresent(
-            vector ->
-                unseenFiles.merge(
-                    vector.path(),
-                    new Expectation(
-                        vector.offset() + vector.byteCount(), /* isExact= */ false, lastVersion),
-                    Expectation::mergeWith));
+  /** Checks imported files at once, because no listing will show them. */
+  private CompletableFuture<?> expectFiles(Iterable<DataFile> files) {
+    List<String> importedPaths = new ArrayList<>();
+    for (DataFile file : files) {
+      String path = file.getPhysicalPath();
+      if (expectedSizes.addObject(
+              path, new ExpectedSizes.Size(file.getByteCount(), /* isExact= */ true))
+          && !path.startsWith(Upload.DATA_PREFIX)) {
+        importedPaths.add(path);
+      }
+      file.findDeletionVector()
+          .ifPresent(
+              vector ->
+                  expectedSizes.addObject(
+                      vector.path(),
+                      new ExpectedSizes.Size(
+                          vector.offset() + vector.byteCount(), /* isExact= */ false)));
+    }
+    return Futures.mapConcurrently(
+        importedPaths,
+        IMPORTED_FILE_CONCURRENCY,
+        path ->
+            importedFiles
+                .findFile(path)
+                .thenAccept(found -> found.ifPresent(object -> checkSize(path, object))));
   }
 
   private CompletableFuture<Void> checkDataFiles() {
-    fileCount = unseenFiles.size();
     return Listings.visitRange(
             parts.getObjectStore(),
             Upload.DATA_PREFIX,
             "",
             null,
             page -> page.forEach(object -> checkSize(object.key(), object)))
-        .thenCompose(unused -> checkImportedFiles())
-        .thenCompose(unused -> probe.confirmHead())
-        .thenCompose(this::reportMissingFiles);
-  }
-
-  private CompletableFuture<Void> checkImportedFiles() {
-    List<String> locations =
-        unseenFiles.keySet().stream().filter(path -> !path.startsWith(Upload.DATA_PREFIX)).toList();
-    return Futures.mapConcurrently(
-            locations,
-            IMPORTED_FILE_CONCURRENCY,
-            location ->
-                importedFiles
-                    .findFile(location)
-                    .thenAccept(found -> found.ifPresent(object -> checkSize(location, object))))
-        .thenAccept(unused -> {});
+        .thenCompose(
+            unused ->
+                expectedSizes.hasUnseenObjects()
+                    ? probe
+                        .confirmHead()
+                        .thenCompose(head -> follower.runWithRecovery(this::reportMissingFiles))
+                    : completedFuture(null));
   }
 
   private synchronized void checkSize(String path, ObjectInfo object) {
-    Expectation expected = unseenFiles.remove(path);
-    if (expected != null && !expected.acceptsSize(object.byteCount())) {
-      reportProblem(
-          "File %s has %d bytes, expected %s%d"
-              .formatted(
-                  path,
-                  object.byteCount(),
-                  expected.isExact() ? "" : "at least ",
-                  expected.byteCount()));
-    }
+    expectedSizes
+        .markSeen(path)
+        .filter(expected -> !expected.acceptsSize(object.byteCount()))
+        .ifPresent(
+            expected ->
+                reportProblem(
+                    "File %s has %d bytes, expected %s%d"
+                        .formatted(
+                            path,
+                            object.byteCount(),
+                            expected.isExact() ? "" : "at least ",
+                            expected.byteCount())));
   }
 
-  /** Leaves out the files that a concurrent cleanup was entitled to delete. */
+  /**
+   * Finds the paths of the unseen objects among those that {@code head} retains. It was confirmed
+   * after the listing, so it lacks the files that a concurrent cleanup was entitled to delete.
+   */
   private CompletableFuture<Void> reportMissingFiles(TableState head) {
-    long oldestVersion = head.getHeader().getRetention().getVersion();
-    CompletableFuture<Void> removalsRead =
-        unseenFiles.isEmpty() || oldestVersion <= version
-            ? completedFuture(null)
-            : log.visitRange(
-                sequence + 1,
-                head.getHeader().getRetention().getSequence(),
-                file -> forgetRemovals(file, oldestVersion));
-    return removalsRead.thenRun(
-        () ->
-            unseenFiles.forEach(
-                (path, expected) -> {
-                  if (expected.lastVersion() >= oldestVersion) {
-                    reportProblem("File " + path + " of a retained version is missing");
-                  }
-                }));
+    return visitLiveFiles(head, this::reportUnseenFiles)
+        .thenCompose(
+            unused ->
+                log.visitRange(
+                    Math.max(1, head.getHeader().getRetention().getSequence()),
+                    head.getSequence(),
+                    file ->
+                        visitRemovedFiles(file, getOldestVersion(head), this::reportUnseenFiles)));
   }
 
-  private CompletableFuture<Boolean> forgetRemovals(LogFile file, long oldestVersion) {
-    List<Entry> expired =
-        file.getEntries().stream().filter(entry -> entry.getVersion() <= oldestVersion).toList();
-    if (expired.stream().anyMatch(Entry::hasDrop)) {
-      unseenFiles.clear();
-    }
-    return Futures.mapConcurrently(
-            expired,
-            1,
-            entry ->
-                FileSets.loadFiles(entry.getData().getRemoved(), parts, part -> true)
-                    .thenAccept(
-                        lists ->
-                            Iterables.concat(lists)
-                                .forEach(
-                                    removed ->
-                                        removed.listObjectPaths().forEach(unseenFiles::remove))))
-        .thenApply(unused -> true);
+  private CompletableFuture<?> reportUnseenFiles(Iterable<DataFile> files) {
+    Streams.stream(files)
+        .flatMap(file -> file.listObjectPaths().stream())
+        .filter(path -> expectedSizes.markSeen(path).isPresent())
+        .forEach(path -> reportProblem("File " + path + " of a retained version is missing"));
+    return completedFuture(null);
   }
 
   private synchronized void reportProblem(String problem) {
