@@ -1,6 +1,6 @@
 # The upload of a long-paused writer outlasted the erasure deadline
 
-Still open for an upload after day 27. The writer can be paused after its last check and before its PUT. The store accepts that PUT at any later time, because
+A stated limit for an upload after day 27. The writer can be paused after its last check and before its PUT. The store accepts that PUT at any later time, because
 no object can fence an unconditional write, and only its writer knows the key. So no fix is possible for the writers of both releases, or for a program that writes its own file to an allocated path.
 
 For Tablelog's current writers, a fence was built and undone. `Table.getObjectStore` created an empty object, confirmed the lease, and then wrote with `If-Match`, which should fail once cleanup has deleted that object.

@@ -1,6 +1,6 @@
 # A long gap after an old hint was taken for the end of the log
 
-Still open while listings fail or take over 2 s. No bounded set of GETs can tell the end of the log from a gap of unknown length. Waiting for the listing
+A stated limit while listings fail or take over 2 s. After a restore from a backup, `repair` waits for the whole listing and points the hint beyond any gap (`TableRepairTest.pointsTheHintBeyondAGapAndNamesTheGap`). No bounded set of GETs can tell the end of the log from a gap of unknown length. Waiting for the listing
 without a limit was built and run, and [failed the commits of undamaged tables](bug-log-slow-listing-fails-commits.md).
 
 - **Found by** a model-made review, and reproduced by the test below.

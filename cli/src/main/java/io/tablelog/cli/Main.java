@@ -33,6 +33,7 @@ import io.tablelog.cli.table.HistoryCommand;
 import io.tablelog.cli.table.LeasesCommand;
 import io.tablelog.cli.table.LogCommand;
 import io.tablelog.cli.table.MaintainCommand;
+import io.tablelog.cli.table.RepairCommand;
 import io.tablelog.cli.table.RestoreCommand;
 import io.tablelog.cli.table.TablesCommand;
 import io.tablelog.cli.table.UpgradeCommand;
@@ -112,6 +113,7 @@ public final class Main implements Invocation {
           CleanupCommand.class,
           PurgeCommand.class,
           VerifyCommand.class,
+          RepairCommand.class,
           DoctorCommand.class,
           ServerCommand.class,
           StorageNodeCommand.class,

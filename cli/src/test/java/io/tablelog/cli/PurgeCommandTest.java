@@ -132,6 +132,25 @@ class PurgeCommandTest {
   }
 
   @Test
+  void repairsATableThatHasLostItsBaselineAndCheckpoints() throws IOException {
+    runner.runText("purge", "t", "--retention=0s");
+    for (String prefix : List.of("t/baseline", "t/metadata")) {
+      MoreFiles.deleteRecursively(warehouse.resolve(prefix), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    for (String command : List.of("describe", "cleanup", "checkpoint", "verify")) {
+      assertThat(runner.runFailure(1, command, "t")).contains("tablelog repair");
+    }
+
+    assertThat(runner.runJson("repair", "t").get("replaced_baseline").asBoolean()).isTrue();
+
+    assertThat(runner.runJson("query", "FROM t WHERE region = 'south'")).hasSize(20);
+    assertThat(runner.runJson(append).get("duplicate").asBoolean()).isTrue();
+    assertThat(runner.runText("verify", "t")).contains(" 0 problems");
+    assertThat(runner.runText("repair", "t")).contains("No baseline is damaged");
+    assertThat(runner.runFailure(2, "repair", "missing")).contains("missing");
+  }
+
+  @Test
   void marksRedactedChanges() {
     assertThat(runner.runJson("changes", "t", "--from=1").findValues("redacted")).isEmpty();
 

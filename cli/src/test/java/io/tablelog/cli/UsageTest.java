@@ -41,6 +41,7 @@ class UsageTest {
         "cleanup",
         "purge",
         "verify",
+        "repair",
         "doctor",
         "server",
         "storage-node",

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Baselines {
   /** The prefix of all baselines. */
-  public static final String KEY_PREFIX = "baseline/";
+  public static final String KEY_PREFIX = PartStore.BASELINE_PREFIX;
 
   private static final int READ_CONCURRENCY = 4;
 

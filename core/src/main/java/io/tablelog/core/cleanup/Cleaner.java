@@ -71,6 +71,31 @@ public final class Cleaner {
     return attemptPass(context, 1);
   }
 
+  /**
+   * Reads the baseline, and replaces a damaged one from what {@code engine} can load. It expires no
+   * version and no lease. Yields false if the baseline is still damaged.
+   */
+  public static CompletableFuture<Boolean> repairBaseline(
+      TableEngine engine, TableService committer) {
+    CleanupContext context =
+        new CleanupContext(
+            engine,
+            committer,
+            engine.getName(),
+            engine.getParts().getScheduler(),
+            CleanupOptions.DEFAULT,
+            StepLimits.DEFAULT,
+            new ObjectDeleter(engine.getStore(), false));
+    return BacklogReader.openReader(engine, context.options())
+        .thenApply(
+            reader -> new Eraser(context, reader.schedule(), CleanupSnapshot.of(reader.head())))
+        .thenCompose(
+            eraser ->
+                eraser
+                    .repairBaseline(/* readsParts= */ true)
+                    .thenApply(unused -> !eraser.hasDamagedBaseline()));
+  }
+
   /** A concurrent pass can redact a staged list after this one has read the entry that names it. */
   private static CompletableFuture<CleanupResult> attemptPass(
       CleanupContext context, int attemptCount) {

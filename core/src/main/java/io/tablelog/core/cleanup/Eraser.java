@@ -106,7 +106,7 @@ final class Eraser {
             });
   }
 
-  private boolean hasDamagedBaseline() {
+  boolean hasDamagedBaseline() {
     return damagedLeaseId != 0
         && damagedLeaseId == snapshot.getErasure().getBaseline().getLeaseId();
   }

@@ -14,11 +14,12 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Finds the log objects that a later one proves lost. It lists the whole log. */
-final class LogGaps {
+public final class LogGaps {
   private LogGaps() {}
 
   /** Returns the first {@code maxCount} such sequences, in ascending order. */
-  static CompletableFuture<List<Long>> findMissingSequences(ObjectStore store, int maxCount) {
+  public static CompletableFuture<List<Long>> findMissingSequences(
+      ObjectStore store, int maxCount) {
     List<Long> unlisted = new ArrayList<>();
     AtomicLong lastSequence = new AtomicLong();
     Consumer<ObjectInfo> visitObject =

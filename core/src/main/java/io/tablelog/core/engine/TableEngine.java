@@ -3,7 +3,9 @@ package io.tablelog.core.engine;
 import io.tablelog.core.checkpoint.StateLoader;
 import io.tablelog.core.commit.CommitLoop;
 import io.tablelog.core.commit.HistoryChecker;
+import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.BatchRecord;
+import io.tablelog.core.format.CheckpointReference;
 import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.head.HeadProbe;
@@ -21,6 +23,7 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.message.StoreCheck;
+import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
@@ -265,6 +268,17 @@ public final class TableEngine implements TableBackend {
   public <T> CompletableFuture<T> runAtSequence(
       long sequence, Function<TableState, CompletableFuture<T>> operation) {
     return versions.runAtSequence(sequence, operation);
+  }
+
+  /**
+   * Makes an engine that has not loaded its table start from {@code rebuilt}, which no log object
+   * names, instead of {@code checkpoint}. Loading checks it against the log's digests.
+   */
+  public void useRebuiltBaseline(Baseline rebuilt, CheckpointReference checkpoint) {
+    log.recordBaseline(rebuilt);
+    loader.markDamaged(
+        checkpoint,
+        new DamagedPartException(checkpoint.getManifest().getKey(), "a repair replaces it"));
   }
 
   /** Loads the whole file index into the cache. */

@@ -22,6 +22,11 @@ public final class FileRedaction {
         .withContentHashOf(file);
   }
 
+  /** Returns {@code redacted} with {@code partition}, and with its original content hash. */
+  public static DataFile restorePartition(DataFile redacted, Partition partition) {
+    return redacted.toBuilder().setPartition(partition).build().withContentHashOf(redacted);
+  }
+
   /** Returns the hash that all descriptions of one Parquet file share, redacted or not. */
   public static long getContentHash(DataFile file) {
     return file.computeContentHash();

@@ -9,6 +9,8 @@ public sealed class CorruptLogException extends RuntimeException permits Redacte
   }
 
   public static CorruptLogException createForMissingObject(long sequence) {
-    return new CorruptLogException(sequence, "is missing; log keys must never be deleted");
+    return new CorruptLogException(
+        sequence,
+        "is missing; log keys must never be deleted. Restore it from a backup, and run `tablelog repair`");
   }
 }

@@ -225,8 +225,12 @@ public final class LogReader {
   }
 
   private void recordBaseline(LogFile file) {
+    recordBaseline(file.body().getBaseline());
+  }
+
+  /** Makes {@code candidate} the result of {@link #getBaseline}, unless a newer one is known. */
+  public void recordBaseline(Baseline candidate) {
     baseline.accumulateAndGet(
-        file.body().getBaseline(),
-        (known, named) -> BASELINE_ORDER.compare(named, known) > 0 ? named : known);
+        candidate, (known, named) -> BASELINE_ORDER.compare(named, known) > 0 ? named : known);
   }
 }

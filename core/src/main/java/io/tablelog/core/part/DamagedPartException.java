@@ -13,7 +13,15 @@ public final class DamagedPartException extends RuntimeException {
   }
 
   public DamagedPartException(String key, String reason, @Nullable Throwable cause) {
-    super("Part " + key + " is damaged: " + reason, cause);
+    super(
+        "Part "
+            + key
+            + " is damaged: "
+            + reason
+            + (key.startsWith(PartStore.BASELINE_PREFIX)
+                ? "; `tablelog repair` rebuilds the baseline"
+                : ""),
+        cause);
     this.key = key;
   }
 

@@ -33,6 +33,9 @@ public final class PartStore {
     }
   }
 
+  /** The prefix of the parts of all baselines. */
+  public static final String BASELINE_PREFIX = "baseline/";
+
   private static final int MAX_BYTE_COUNT = 1 << 30;
   private static final int MAX_INLINE_CHECKSUM_BYTE_COUNT = 256 << 10;
 

@@ -272,7 +272,8 @@ public final class FileInspector {
     return value;
   }
 
-  private static boolean hasSingleValue(
+  /** Returns whether {@code statistics} show that all {@code rowCount} rows have {@code value}. */
+  public static boolean hasSingleValue(
       ColumnStatistics statistics, @Nullable Value value, long rowCount) {
     return value == null
         ? statistics.nullCount() == rowCount

@@ -1,0 +1,227 @@
+package io.tablelog.maintenance;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import io.tablelog.client.TablelogException;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.FileRedaction;
+import io.tablelog.core.format.Baseline;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.FileSet;
+import io.tablelog.core.format.LogObject;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.index.FileSets;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.core.log.LogReader;
+import io.tablelog.core.log.LogSearch;
+import io.tablelog.core.part.DamagedPartException;
+import io.tablelog.core.part.PartStore;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.state.ControlState;
+import io.tablelog.core.state.LogPosition;
+import io.tablelog.core.state.StateTransition;
+import io.tablelog.core.state.TableState;
+import io.tablelog.parquet.store.Transfers;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays a log without its baseline, up to the oldest retained version. A redacted object keeps a
+ * file's counts, attributes and content hash, so the replay yields exactly the live files, of which
+ * some lack their descriptions. It holds all of them in memory. Not thread-safe.
+ */
+final class RedactedReplay {
+  private final LogReader log;
+  private final PartStore parts;
+  private final LogObject head;
+
+  /** The live files by content hash. */
+  private final Map<Long, DataFile> files = new HashMap<>();
+
+  private final Set<Long> redactedHashes = new HashSet<>();
+  private final Deque<TableDefinition> definitions = new ArrayDeque<>();
+  private final Map<String, TableDefinition> definitionsByImportLocation = new LinkedHashMap<>();
+  private ControlState control = ControlState.EMPTY;
+  private LogPosition position;
+  private long horizonSequence;
+  private boolean matchesDigests;
+
+  /** A lost staged list of the current incarnation. */
+  private @Nullable DamagedPartException damage;
+
+  RedactedReplay(LogReader log, PartStore parts, LogObject head) {
+    this.log = log;
+    this.parts = parts;
+    this.head = head;
+    this.position = TableState.createEmpty(parts).position();
+  }
+
+  /**
+   * Replays up to the oldest retained version, and further while a lease is open whose predicate
+   * has been redacted.
+   */
+  void replayToOldestState() {
+    horizonSequence = findHorizon();
+    Transfers.awaitResult(log.visitRange(1, head.getSequence(), this::applyObject));
+    if (damage != null) {
+      throw new TablelogException(
+          "The baseline cannot be rebuilt without a staged file list; restore it from a backup. "
+              + damage.getMessage(),
+          damage);
+    }
+    if (!matchesDigests) {
+      throw new TablelogException(
+          "The baseline cannot be rebuilt, because only it held the predicate of a lease that is still open; restore it from a backup",
+          null);
+    }
+  }
+
+  boolean skipsRetainedVersions() {
+    return position.sequence() > horizonSequence;
+  }
+
+  /** Returns the definitions of the replayed incarnation, newest first. */
+  List<TableDefinition> listDefinitions() {
+    return List.copyOf(definitions);
+  }
+
+  /** Returns the definition at the time of each import, by its location. */
+  Map<String, TableDefinition> getImports() {
+    return definitionsByImportLocation;
+  }
+
+  /** Returns the live files that still lack their descriptions. */
+  List<DataFile> listRedactedFiles() {
+    return List.copyOf(Maps.filterKeys(files, redactedHashes::contains).values());
+  }
+
+  /** Gives {@code description} to the redacted live file that has its content hash, if any. */
+  void acceptDescription(DataFile description) {
+    long hash = FileRedaction.getContentHash(description);
+    if (redactedHashes.remove(hash)) {
+      files.computeIfPresent(
+          hash, (unused, file) -> description.withAttributes(file.getAttributes()));
+    }
+  }
+
+  /** Accepts the descriptions in the entries after the replayed ones. */
+  void acceptLaterDescriptions() {
+    Transfers.awaitResult(
+        log.visitRange(
+            position.sequence() + 1,
+            head.getSequence(),
+            object ->
+                object.body().hasRedaction()
+                    ? completedFuture(true)
+                    : Futures.mapConcurrently(
+                            object.getEntries(),
+                            1,
+                            entry ->
+                                loadFiles(entry.getData().getRemoved())
+                                    .thenAccept(
+                                        removed -> removed.forEach(this::acceptDescription)))
+                        .thenApply(unused -> true)));
+  }
+
+  /** Returns the replayed state, without batches. */
+  TableState createState() {
+    FileSet added = FileSets.createInline(FileList.of(files.values().stream().sorted().toList()));
+    TableState empty = TableState.createEmpty(parts);
+    return new TableState(
+        position,
+        control,
+        empty
+            .files()
+            .applyChange(control.getHeader().getVersion(), added, FileSet.getDefaultInstance()),
+        empty.base(),
+        empty.tail());
+  }
+
+  /** Returns the last log object that no retained version precedes. */
+  private long findHorizon() {
+    Baseline baseline = head.getBaseline();
+    AtomicLong oldestVersion = new AtomicLong(baseline.getVersion());
+    Transfers.awaitResult(
+        log.visitRange(
+            baseline.getSequence() + 1,
+            head.getSequence(),
+            object -> {
+              for (LogRecord record : object.body().getRecordsList()) {
+                oldestVersion.accumulateAndGet(record.getRetain().getVersion(), Math::max);
+              }
+              return completedFuture(true);
+            }));
+    return Transfers.awaitResult(
+            LogSearch.findVersion(log, head.getSequence(), oldestVersion.get() + 1))
+        - 1;
+  }
+
+  private CompletableFuture<Boolean> applyObject(LogFile object) {
+    control = StateTransition.replayWithoutDigests(control, position.checksum(), object);
+    position = LogPosition.of(object);
+    matchesDigests =
+        object.getSequence() >= horizonSequence && control.matchesDigests(object.body());
+    return Futures.mapConcurrently(
+            object.getEntries(), 1, entry -> applyEntry(entry, object.body().hasRedaction()))
+        .thenApply(unused -> !matchesDigests);
+  }
+
+  private CompletableFuture<Void> applyEntry(Entry entry, boolean isRedacted) {
+    if (entry.hasCreate() || entry.hasAlter()) {
+      definitions.addFirst(
+          TableDefinition.fromProto(
+              entry.hasAlter() ? entry.getAlter().getDefinition() : entry.getCreate()));
+    } else if (entry.hasDrop()) {
+      files.clear();
+      redactedHashes.clear();
+      definitions.clear();
+      definitionsByImportLocation.clear();
+      damage = null;
+    } else if (entry.getData().getKind() == DataChange.Kind.IMPORT) {
+      definitionsByImportLocation.put(entry.getData().getImportLocation(), definitions.getFirst());
+    }
+    return Futures.recoverFailure(
+        loadFiles(entry.getData().getAdded())
+            .thenAcceptBoth(
+                loadFiles(entry.getData().getRemoved()),
+                (added, removed) -> applyChange(added, removed, isRedacted)),
+        DamagedPartException.class,
+        lostList -> {
+          damage = lostList;
+          return completedFuture(null);
+        });
+  }
+
+  private void applyChange(
+      Iterable<DataFile> added, Iterable<DataFile> removed, boolean isRedacted) {
+    for (DataFile file : removed) {
+      files.remove(FileRedaction.getContentHash(file));
+      redactedHashes.remove(FileRedaction.getContentHash(file));
+    }
+    for (DataFile file : added) {
+      // The copy does not keep the file's list reachable.
+      files.put(FileRedaction.getContentHash(file), DataFile.fromBytes(file.toBytes()));
+      if (isRedacted) {
+        redactedHashes.add(FileRedaction.getContentHash(file));
+      }
+    }
+  }
+
+  private CompletableFuture<Iterable<DataFile>> loadFiles(FileSet set) {
+    return FileSets.loadFiles(set, parts, part -> true).thenApply(Iterables::concat);
+  }
+}
