@@ -3,6 +3,7 @@ package io.tablelog.maintenance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
@@ -21,8 +22,13 @@ import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.data.input.RowSource;
+import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionScope;
+import io.tablelog.jobs.compaction.Compactor;
+import io.tablelog.jobs.compaction.LocalGroupCopier;
+import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
@@ -270,6 +276,80 @@ class PurgeTest extends WarehouseTest {
     }
     throw new AssertionError(
         "The purge of version=%d is incomplete after 60 days".formatted(version));
+  }
+
+  @Test
+  void findsTheCopyOfACompactionThatBeganBeforeItsVersion() throws Exception {
+    appendActiveUsers();
+    long deleteVersion = users.getSnapshot().getVersion() + 1;
+    try (FileStores fileStores = new FileStores(Map.of())) {
+      Compactor.GroupCopier copier =
+          new LocalGroupCopier(fileStores, WriterOptions.DEFAULT, 1, ProgressListener.NONE);
+      Compactor.GroupCopier deletingCopier =
+          Reflection.newProxy(
+              Compactor.GroupCopier.class,
+              (proxy, method, arguments) -> {
+                if (method.getName().equals("copyGroups")) {
+                  engine.deleteRows(users, "id = 0").commitWithoutBatchId();
+                }
+                return method.invoke(copier, arguments);
+              });
+      CompactionOptions options = CompactionOptions.DEFAULT.withScope(CompactionScope.ALL);
+      new Compactor(users, fileStores, options, deletingCopier, ProgressListener.NONE).runPass();
+    }
+    assertThat(users.readChanges(deleteVersion, deleteVersion + 1, Predicates.alwaysTrue()))
+        .flatExtracting(Change::addedFiles)
+        .extracting(DataFile::getDeletedRowCount)
+        .containsExactly(1L);
+    clockOffset = Duration.ofDays(8);
+
+    PurgeResult result = resumePurge(deleteVersion);
+
+    assertThat(result.complete()).isFalse();
+    assertThat(result.rewrittenFileCount()).isEqualTo(1);
+  }
+
+  @Test
+  void erasesTheOtherValuesBeforeItReportsAnUnreadableFile() {
+    plantAndRemoveValue(Removal.DELETE);
+    engine
+        .appendRows(
+            users,
+            RowSource.ofRows(
+                IntStream.range(100, 120).mapToObj(id -> List.of(id, "user", "south")).toList()))
+        .commitWithoutBatchId();
+    engine.deleteRows(users, "id = 100").commitWithoutBatchId();
+    String path =
+        users.getSnapshot().scanFiles(Predicates.equal("region", "south")).get(0).getPhysicalPath();
+    users.getObjectStore().deleteObjects(List.of(path)).join();
+
+    assertThatThrownBy(() -> purgeUsers(HAS_SECRET, NO_RETENTION)).hasMessageContaining(path);
+
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void findsTheDroppedColumnsOfALargeTableInSeveralSteps() {
+    plantAndRemoveValue(Removal.DELETE);
+    engine
+        .appendRows(
+            users,
+            RowSource.ofRows(
+                IntStream.range(0, 4200).mapToObj(id -> List.of(id, "user", "r" + id)).toList()))
+        .commitWithoutBatchId();
+    users.alterTable(SchemaChange.dropColumn("email"));
+    long byteCount = users.getSnapshot().getByteCount();
+    Compactor compactor =
+        engine.createCompactor(
+            users, CompactionOptions.DEFAULT.withScope(CompactionScope.DUE_PURGES));
+
+    compactor.runStep();
+    assertThat(compactor.getBacklog().purgeByteCount()).isStrictlyBetween(0L, byteCount);
+    compactor.runStep();
+    assertThat(compactor.getBacklog().purgeByteCount()).isEqualTo(byteCount);
+    assertThat(compactor.getBacklog().duePartitionCount()).isZero();
+    clockOffset = Duration.ofDays(20);
+    assertThat(compactor.readBacklog().duePartitionCount()).isEqualTo(4201);
   }
 
   @Test

@@ -1,12 +1,12 @@
 package io.tablelog.jobs.compaction;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import com.google.common.primitives.ImmutableLongArray;
 import io.tablelog.core.cleanup.ColumnDrop;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
-import io.tablelog.jobs.FileGroups;
 import io.tablelog.parquet.store.Transfers;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -29,13 +29,12 @@ final class DroppedColumnTracker {
    * The examined files of one partition.
    *
    * @param dropTimesMs for each path hash, the time of its oldest drop or {@link #NO_DROP}
-   * @param unexaminedCount the number of other files
    */
-  private record ExaminedFiles(
-      ImmutableLongArray pathHashes, ImmutableLongArray dropTimesMs, int unexaminedCount) {}
+  private record ExaminedFiles(ImmutableLongArray pathHashes, ImmutableLongArray dropTimesMs) {}
 
   private final DroppedColumnSearch search;
   private final Map<Partition, ExaminedFiles> filesByPartition = new HashMap<>();
+  private final Map<Partition, Integer> unexaminedCounts = new HashMap<>();
   private long remainingReadCount;
 
   DroppedColumnTracker(DroppedColumnSearch search) {
@@ -48,21 +47,20 @@ final class DroppedColumnTracker {
 
   /**
    * Limits the footer reads until the next call to {@code readCount}, and returns partitions with
-   * about that many unexamined files. They are random, so that restarts starve no partition.
+   * about that many unexamined files, which the caller must plan again. They are random, so that
+   * restarts starve no partition.
    */
   List<Partition> allowReads(long readCount) {
     remainingReadCount = readCount;
-    List<Map.Entry<Partition, ExaminedFiles>> incomplete =
-        new ArrayList<>(
-            Maps.filterValues(filesByPartition, files -> files.unexaminedCount() > 0).entrySet());
+    List<Partition> incomplete = new ArrayList<>(unexaminedCounts.keySet());
     Collections.shuffle(incomplete);
-    return FileGroups.splitByWeight(
-            incomplete, entry -> entry.getValue().unexaminedCount(), readCount)
-        .stream()
-        .limit(1)
-        .flatMap(List::stream)
-        .map(Map.Entry::getKey)
-        .toList();
+    int selectedCount = 0;
+    for (long fileCount = 0;
+        fileCount < readCount && selectedCount < incomplete.size();
+        selectedCount++) {
+      fileCount += requireNonNull(unexaminedCounts.remove(incomplete.get(selectedCount)));
+    }
+    return incomplete.subList(0, selectedCount);
   }
 
   /**
@@ -108,8 +106,10 @@ final class DroppedColumnTracker {
         partition,
         new ExaminedFiles(
             ImmutableLongArray.copyOf(timesByHash.keySet()),
-            ImmutableLongArray.copyOf(timesByHash.values()),
-            files.size() - timesByHash.size()));
+            ImmutableLongArray.copyOf(timesByHash.values())));
+    if (timesByHash.size() < files.size()) {
+      unexaminedCounts.put(partition, files.size() - timesByHash.size());
+    }
     for (DataFile file : files) {
       long timeMs = timesByHash.getOrDefault(file.computePathHash(), NO_DROP);
       if (timeMs != NO_DROP) {
