@@ -3,10 +3,8 @@ package io.tablelog.flink;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import io.tablelog.client.Table;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
-import io.tablelog.flink.JobFingerprints.Fingerprint;
 import io.tablelog.jobs.StreamSchemas;
 import java.util.Arrays;
 import java.util.List;
@@ -42,7 +40,9 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
   private final UUID sinkId;
   private final String writerOperatorId;
   private final boolean hasPeriodicCheckpoints;
-  private final @Nullable Fingerprint fingerprint;
+
+  /** Null if the job has its own writer id, or commits once like any other statement. */
+  private final @Nullable String defaultWriterId;
 
   /** The empty state that records an {@link InputChaining}. */
   private final @Nullable String chainingStateName;
@@ -51,7 +51,6 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
   private transient @Nullable BatchSequence batches;
   private transient @Nullable StateRecovery recovery;
   private transient @Nullable LeaseRenewal renewal;
-  private transient boolean isWriterRecorded;
   private transient long lastCheckpointId;
   private transient boolean isFinished;
 
@@ -60,13 +59,13 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
       UUID sinkId,
       String writerOperatorId,
       boolean hasPeriodicCheckpoints,
-      @Nullable Fingerprint fingerprint,
+      @Nullable String defaultWriterId,
       @Nullable String chainingStateName) {
     this.settings = settings;
     this.sinkId = sinkId;
     this.writerOperatorId = writerOperatorId;
     this.hasPeriodicCheckpoints = hasPeriodicCheckpoints;
-    this.fingerprint = fingerprint;
+    this.defaultWriterId = defaultWriterId;
     this.chainingStateName = chainingStateName;
   }
 
@@ -83,8 +82,8 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
             .withWriterOperator(writerOperatorId);
     recovery = new StateRecovery(client.table(), settings, runId);
     SinkState previous = Iterables.getOnlyElement(getStoredState().get(), null);
-    if (fingerprint != null && previous == null) {
-      previous = new DerivedWriter(client.table(), settings, fingerprint).startWithoutState(runId);
+    if (defaultWriterId != null && previous == null) {
+      previous = recovery.startDefaultStream(defaultWriterId);
     }
     batches = new BatchSequence(settings, recovery.recoverState(previous));
     renewal = new LeaseRenewal(client.table(), settings.leaseTimeout(), lease -> false);
@@ -151,10 +150,6 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
     }
     if (finished.stream().anyMatch(batch -> !batch.content().files().isEmpty())) {
       checkSchema();
-      if (!isWriterRecorded) {
-        recordWriter(requireNonNull(batches).getState().nextBatch().writerId());
-        isWriterRecorded = true;
-      }
     }
     int count = finished.size();
     output.collect(
@@ -162,15 +157,6 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
     for (PendingBatch batch : finished) {
       output.collect(new StreamRecord<>(new CommittableWithLineage<>(batch, lastCheckpointId, 0)));
     }
-  }
-
-  /** Lets a later start without state find the rows of {@code writerId}. */
-  private void recordWriter(String writerId) {
-    Table table = requireNonNull(client).table();
-    if (fingerprint != null) {
-      new DerivedWriter(table, settings, fingerprint).recordAliases(writerId);
-    }
-    EarlierReleaseWriters.registerWriter(table, writerId);
   }
 
   private void checkSchema() {

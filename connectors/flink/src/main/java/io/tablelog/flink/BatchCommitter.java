@@ -8,9 +8,11 @@ import io.tablelog.client.BatchReusedException;
 import io.tablelog.client.CommitOutcomeUnknownException;
 import io.tablelog.client.Committed;
 import io.tablelog.client.CommittedBatch;
+import io.tablelog.client.DefinitionCheck;
 import io.tablelog.client.LeaseClosedException;
 import io.tablelog.client.Table;
 import io.tablelog.client.TablelogException;
+import io.tablelog.client.Transaction;
 import io.tablelog.core.file.FileList;
 import io.tablelog.parquet.store.Transfers;
 import java.time.Duration;
@@ -132,8 +134,10 @@ final class BatchCommitter implements Committer<PendingBatch> {
 
   /** Its own operation keeps any other job from taking a fence for the duplicate of an append. */
   private void commitWriterIdChange(BatchId id) {
-    try {
-      DerivedWriter.commitEmptyBatch(loadTable(), id, "change writer id");
+    // The lease of a transaction ends with it. That of an append stays open with the catalog.
+    try (Transaction transaction = loadTable().beginTransaction()) {
+      transaction.setOperation("change writer id");
+      transaction.commitBatch(id);
     } catch (BatchReusedException e) {
       LOG.debug("Another commit has already made the state before {} outdated", id, e);
     }
@@ -158,7 +162,7 @@ final class BatchCommitter implements Committer<PendingBatch> {
     try {
       // The log also reports a duplicate if the original has no source id, unlike every batch of a
       // sink.
-      return Optional.of(loadTable().commitFiles(files, id))
+      return Optional.of(loadTable().commitFiles(files, id, DefinitionCheck.NONE))
           .filter(
               committed ->
                   !committed.duplicate()

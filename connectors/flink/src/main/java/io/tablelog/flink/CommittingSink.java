@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
-import io.tablelog.flink.JobFingerprints.Fingerprint;
 import io.tablelog.parquet.write.TableWriter;
 import java.nio.ByteBuffer;
 import java.util.UUID;
@@ -37,7 +36,8 @@ final class CommittingSink extends TablelogSink
   private final boolean receivesBatches;
   private final @Nullable String chainingStateName;
   private final UUID sinkId = UUID.randomUUID();
-  private transient @Nullable SqlWriterIds unassignedWriterIds;
+  private final transient JobWriterIds writerIds;
+  private transient boolean needsWriterIdSuffix;
 
   // These are final once Flink has built the job's graph, before it serializes the sink.
   private SinkSettings settings;
@@ -49,15 +49,17 @@ final class CommittingSink extends TablelogSink
     this.settings = settings;
     this.receivesBatches = false;
     this.chainingStateName = null;
+    this.writerIds = JobWriterIds.getForNextJob();
   }
 
   /** Creates a sink for the output of a {@link BatchingOperator}. */
   CommittingSink(
-      SinkSettings settings, SqlWriterIds writerIds, @Nullable String chainingStateName) {
+      SinkSettings settings, JobWriterIds writerIds, @Nullable String chainingStateName) {
     this.settings = settings;
     this.receivesBatches = true;
     this.chainingStateName = chainingStateName;
-    this.unassignedWriterIds = writerIds;
+    this.writerIds = writerIds;
+    this.needsWriterIdSuffix = true;
   }
 
   @Override
@@ -104,9 +106,9 @@ final class CommittingSink extends TablelogSink
     hasPeriodicCheckpoints =
         !isBatchMode
             && results.getExecutionEnvironment().getCheckpointConfig().isCheckpointingEnabled();
-    if (unassignedWriterIds != null) {
-      settings = unassignedWriterIds.assignWriterId(settings);
-      unassignedWriterIds = null;
+    if (needsWriterIdSuffix) {
+      settings = writerIds.assignWriterId(settings);
+      needsWriterIdSuffix = false;
     }
     checkArgument(
         receivesBatches || countUses(results) <= 1,
@@ -123,17 +125,16 @@ final class CommittingSink extends TablelogSink
                 sinkId,
                 computeWriterOperatorId(results),
                 hasPeriodicCheckpoints,
-                computeFingerprint(results),
+                assignDefaultWriterId(results),
                 chainingStateName))
         .uid("tablelog-batch")
         .forceNonParallel()
         .global();
   }
 
-  /** Returns null if the job has its own writer id, or commits once like any other statement. */
-  private @Nullable Fingerprint computeFingerprint(DataStream<?> results) {
+  private @Nullable String assignDefaultWriterId(DataStream<?> results) {
     return hasPeriodicCheckpoints && settings.writerId() == null
-        ? JobFingerprints.computeFingerprint(results, getWriterOperator(results)).orElse(null)
+        ? writerIds.assignDefaultWriterId(settings.tableId(), getWriterOperator(results).getUid())
         : null;
   }
 

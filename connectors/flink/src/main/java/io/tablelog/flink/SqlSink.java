@@ -95,7 +95,7 @@ final class SqlSink implements DynamicTableSink {
         .sinkTo(
             new CommittingSink(
                 ownSettings,
-                SqlWriterIds.getForNextJob(),
+                JobWriterIds.getForNextJob(),
                 chaining == null ? null : chaining.formatStateName(uid)))
         .uid(uid);
   }

@@ -7,6 +7,7 @@ import io.tablelog.client.BatchId;
 import io.tablelog.client.CommittedBatch;
 import io.tablelog.client.LeaseInfo;
 import io.tablelog.client.Table;
+import io.tablelog.jobs.DefaultStream;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +48,18 @@ record StateRecovery(Table table, SinkSettings settings, RunId runId) {
     }
   }
 
+  /** Returns the first state of a job that has checkpoints and no configured writer id. */
+  SinkState startDefaultStream(String writerId) {
+    Optional<String> refusal = DefaultStream.findRefusal(table);
+    if (refusal.isPresent()) {
+      throw createPermanentFailure(
+          refusal.get() + " (setWriterId). A job in batch mode needs none");
+    }
+    return new SinkState(settings.tableId(), runId, BatchId.of(writerId, 0), List.of());
+  }
+
   private SinkState createInitialState() {
-    String writerId = requireNonNullElse(settings.writerId(), "flink-run-" + runId.text());
+    String writerId = requireNonNullElse(settings.writerId(), "flink-once-" + runId.text());
     return new SinkState(settings.tableId(), runId, BatchId.of(writerId, 0), List.of());
   }
 

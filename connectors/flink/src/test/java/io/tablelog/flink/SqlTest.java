@@ -371,12 +371,12 @@ class SqlTest extends FlinkFixture {
     table.alterTable(SchemaChange.addColumn("added", PrimitiveType.STRING));
 
     assertThatThrownBy(() -> tables.executeSql("INSERT INTO t VALUES (0, 'a')").await())
-        .hasStackTraceContaining("The same job has written");
-    tables.executeSql("INSERT INTO t VALUES (1, 'a')").await();
-    tables.executeSql("INSERT INTO t SELECT 2, 'a' UNION ALL SELECT 3, upper('b')").await();
-    tables.executeSql("INSERT INTO t SELECT 4, 'a' UNION ALL SELECT 5, upper('b')").await();
+        .hasStackTraceContaining("from another checkpoint");
+    tables
+        .executeSql("INSERT INTO t /*+ OPTIONS('writer-id' = 'second') */ VALUES (1, 'a')")
+        .await();
 
-    assertIdsBelow(6);
+    assertIdsBelow(2);
   }
 
   private void insertLimitedDecimals(int parallelism) throws Exception {
@@ -395,7 +395,7 @@ class SqlTest extends FlinkFixture {
 
     assertIdsBelow(3);
     assertThatThrownBy(() -> insertLimitedDecimals(2))
-        .hasStackTraceContaining("The same job has written");
+        .hasStackTraceContaining("from another checkpoint");
   }
 
   private void insertWithCheckpoints(String query) throws Exception {
@@ -426,7 +426,7 @@ class SqlTest extends FlinkFixture {
     insertUnion(firstSource, false);
 
     assertThatThrownBy(() -> insertUnion(firstSource, true))
-        .hasStackTraceContaining("The same job has written");
+        .hasStackTraceContaining("from another checkpoint");
     assertIdsBelow(2);
   }
 
@@ -436,7 +436,7 @@ class SqlTest extends FlinkFixture {
     insertUnion(firstSource, true);
 
     assertThatThrownBy(() -> insertUnion(firstSource, false))
-        .hasStackTraceContaining("The same job has written");
+        .hasStackTraceContaining("from another checkpoint");
     assertIdsBelow(4);
   }
 
@@ -449,28 +449,16 @@ class SqlTest extends FlinkFixture {
     insertWithCheckpoints(query.formatted(hasBranchInFirstRun));
 
     assertThatThrownBy(() -> insertWithCheckpoints(query.formatted(!hasBranchInFirstRun)))
-        .hasStackTraceContaining("The same job has written");
+        .hasStackTraceContaining("from another checkpoint");
   }
 
   @Test
-  void acceptsARerunWithASecondSourceAfterARestore() throws Exception {
-    insertUnion("first_ids", false);
-    catalog.loadTable("t").restoreVersion(1);
-
-    insertUnion("first_ids", true);
-
-    assertIdsBelow(4);
-  }
-
-  @Test
-  void acceptsOtherValuesAndOtherSourcesWithTheSameValues() throws Exception {
+  void namesBatchModeForASecondStatementWithCheckpoints() throws Exception {
     insertWithCheckpoints("VALUES (CAST(4 AS BIGINT))");
-    insertWithCheckpoints("SELECT id FROM first_ids UNION ALL VALUES (CAST(9 AS BIGINT))");
-    insertWithCheckpoints("SELECT id FROM second_ids UNION ALL VALUES (CAST(9 AS BIGINT))");
-    insertWithCheckpoints("VALUES (CAST(5 AS BIGINT))");
 
-    assertThat(queryTable("t", "id"))
-        .containsExactlyInAnyOrder("0", "1", "2", "3", "4", "5", "9", "9");
+    assertThatThrownBy(() -> insertWithCheckpoints("VALUES (CAST(5 AS BIGINT))"))
+        .hasStackTraceContaining("A job in batch mode needs none");
+    assertThat(queryTable("t", "id")).containsExactly("4");
   }
 
   @Test

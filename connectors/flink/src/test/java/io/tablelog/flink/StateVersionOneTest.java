@@ -51,19 +51,14 @@ class StateVersionOneTest extends FlinkFixture {
   }
 
   @Test
-  void refusesAStartWithoutStateUntilTheJobHasResumed() throws Exception {
+  void refusesAStartWithoutStateAndResumesAfterwards() throws Exception {
     copyTable("committed");
     assertThatThrownBy(
             () -> SequenceJob.startJob(createSink(), SequenceJob.FREQUENT_CHECKPOINTS).finishJob())
-        .hasStackTraceContaining("stored no fingerprint");
+        .hasStackTraceContaining("from another checkpoint");
 
     finishFromSavepoint(createSink(), getFixturePath("committed", "savepoint").toString());
     assertIdsBelow(SequenceJob.ROW_COUNT);
-
-    // Each SequenceJob has a source of its own.
-    SequenceJob.startJob(createSink(), SequenceJob.FREQUENT_CHECKPOINTS).finishJob();
-    assertThat(catalog.loadTable("t").getSnapshot().getRowCount())
-        .isEqualTo(2 * SequenceJob.ROW_COUNT);
   }
 
   @ParameterizedTest

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tablelog.client.BatchId;
-import io.tablelog.testing.KnownBugs;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;

@@ -110,7 +110,7 @@ class StoredCheckpointTest extends SparkFixture {
     assertThatThrownBy(() -> copyInput("named", "second", Map.of()))
         .hasMessageContaining("from another checkpoint");
     runSql("TRUNCATE TABLE named");
-    copyInput("named", "second", Map.of());
+    copyInput("named", "second", Map.of("writer-id", "reload"));
     assertThat(queryRows("SELECT id FROM named")).containsExactlyInAnyOrder("1", "2", "3");
   }
 
@@ -164,18 +164,17 @@ class StoredCheckpointTest extends SparkFixture {
   }
 
   @Test
-  void refusesNewCheckpointOfQueryThatStoredNoFingerprint() throws Exception {
+  void refusesNewCheckpointAfterAQueryOfTheFirstRelease() throws Exception {
     CheckpointFixture streams = extractFixture();
     for (int run = 0; run < 2; run++) {
       assertThatThrownBy(() -> streams.runStream("default_id", "new"))
-          .hasMessageContainingAll("stored no fingerprint", "writer-id");
+          .hasMessageContainingAll("from another checkpoint", "writer-id");
     }
     assertThat(queryRows("SELECT id FROM default_id")).containsExactlyInAnyOrder("1", "2", "3");
     runStream(readShiftedIds(), "default_id", "shifted", Map.of("writer-id", "shifted"));
-    runSql("TRUNCATE TABLE default_id");
-    streams.runStream("default_id", "new");
     runStream(readShiftedIds(), "default_id", "shifted", Map.of());
-    assertThat(queryRows("SELECT id FROM default_id")).containsExactlyInAnyOrder("1", "2", "3");
+    assertThat(queryRows("SELECT id FROM default_id"))
+        .containsExactlyInAnyOrder("1", "2", "3", "11", "12", "13");
   }
 
   @Test
@@ -187,13 +186,13 @@ class StoredCheckpointTest extends SparkFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void storesFingerprintOfResumedCheckpoint(int formatVersion) throws Exception {
+  void keepsTheWriterIdOfAResumedCheckpoint(int formatVersion) throws Exception {
     CheckpointFixture streams = extractFixture(formatVersion);
     runSql("INSERT INTO input VALUES (4, 'a')");
     streams.runStream("default_id", "default_id");
     assertThatThrownBy(() -> streams.runStream("default_id", "new"))
-        .hasMessageContaining("A query on the same source has written");
-    runStream(readShiftedIds(), "default_id", "shifted", Map.of());
+        .hasMessageContaining("from another checkpoint");
+    runStream(readShiftedIds(), "default_id", "shifted", Map.of("writer-id", "shifted"));
     long version = getVersion("default_id");
     runSql("INSERT INTO input VALUES (5, 'a')");
     streams.runStream("default_id", "default_id");

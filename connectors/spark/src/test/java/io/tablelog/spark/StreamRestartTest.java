@@ -98,8 +98,7 @@ class StreamRestartTest extends StreamFixture {
     boolean isAccepted =
         writerId == WriterId.CHANGED
             || switch (checkpoint) {
-              case NEW -> restoresTable && writerId == WriterId.GENERATED;
-              case ROLLED_BACK -> false;
+              case NEW, ROLLED_BACK -> false;
               case CURRENT -> !restoresTable || formerDriver != FormerDriver.DEAD_AFTER_COMMIT;
             };
     List<String> expectedIds = new ArrayList<>(queryRows("SELECT id FROM output"));

@@ -107,7 +107,7 @@ class StreamingTest extends StreamFixture {
       copyStream(options);
       assertOutput("4");
       deleteCheckpoint();
-      runSql("TRUNCATE TABLE output");
+      runSql("DROP TABLE output");
     }
     copyStream(Map.of("startingVersion", "5"));
     copyStream(Map.of("startingTimestamp", "2999-01-01"));

@@ -11,7 +11,7 @@ import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 /**
  * Keeps a checkpoint exact across an upgrade from, or a rollback to, the first release. Its sink
  * neither writes nor reads {@link SinkCheckpoint}, and commits under the option {@code writer-id}
- * or else {@link MicroBatch#getDefaultWriterId}.
+ * or else {@link MicroBatch#getQueryWriterId}.
  */
 final class FirstReleaseSinks {
   private static final int HISTORY_PAGE_SIZE = 1000;
@@ -25,7 +25,7 @@ final class FirstReleaseSinks {
 
   /** Makes the first release refuse a replay of {@code batch}, which {@code writerId} commits. */
   static void fenceReplay(Table table, MicroBatch batch, String writerId) {
-    BatchId replay = BatchId.of(batch.getDefaultWriterId(), batch.epoch());
+    BatchId replay = BatchId.of(batch.getQueryWriterId(), batch.epoch());
     if (!writerId.equals(replay.writerId())
         && table.findBatch(replay).flatMap(WriterFence::parseFence).isEmpty()) {
       WriterFence.commitFence(table, replay, batch, writerId);
@@ -61,7 +61,7 @@ final class FirstReleaseSinks {
 
   private static boolean matchesCommit(Table table, MicroBatch batch, HistoryEntry entry) {
     return entry.batch().batchNumber() == batch.epoch()
-        && !entry.batch().writerId().equals(batch.getDefaultWriterId())
+        && !entry.batch().writerId().equals(batch.getQueryWriterId())
         && batch.madeSinkCommit(table, new CommittedBatch(entry.batch(), entry.version()))
         // The history includes dropped tables of the same name, whose batches are void.
         && table.findBatch(entry.batch()).isPresent();

@@ -9,6 +9,7 @@ import io.tablelog.client.BatchId;
 import io.tablelog.client.Committed;
 import io.tablelog.client.CommittedBatch;
 import io.tablelog.client.Table;
+import io.tablelog.jobs.DefaultStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.OptionalLong;
@@ -84,8 +85,11 @@ record MicroBatch(
     }
   }
 
-  /** Returns the writer id of a sink that has neither a requested id nor a fingerprint. */
-  String getDefaultWriterId() {
+  /**
+   * Returns the default writer id in complete mode, and that of the first release, which stored
+   * none.
+   */
+  String getQueryWriterId() {
     return "spark-" + queryId;
   }
 
@@ -131,9 +135,11 @@ record MicroBatch(
     return planningTime.minus(MAX_CLOCK_SKEW);
   }
 
-  /** Returns whether the source id of {@code batch} names another query than this one. */
+  /** Returns whether the source id of {@code batch} shows that another stream committed it. */
   boolean namesOtherQuery(BatchId batch) {
-    return batch.sourceId().contains(SEPARATOR)
+    // The first release, whose source ids name no query, never used the default writer id.
+    return (batch.sourceId().contains(SEPARATOR)
+            || batch.writerId().equals(DefaultStream.WRITER_ID))
         && !batch.sourceId().startsWith(queryId + SEPARATOR);
   }
 

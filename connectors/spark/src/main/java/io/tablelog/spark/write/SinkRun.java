@@ -7,6 +7,7 @@ import io.tablelog.client.BatchId;
 import io.tablelog.client.Committed;
 import io.tablelog.client.CommittedBatch;
 import io.tablelog.client.Table;
+import io.tablelog.jobs.DefaultStream;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.spark.sql.connector.read.streaming.ReportsSinkMetrics;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
+import org.apache.spark.sql.streaming.OutputMode;
 import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
 
@@ -54,21 +56,21 @@ public final class SinkRun {
     MicroBatch batch = MicroBatch.of(query);
     Optional<SinkCheckpoint> stored = SinkCheckpoint.FILE.readContent(query);
     List<SinkWriter> chain =
-        SinkWriter.loadChain(
-            table, stored.orElse(new SinkCheckpoint(batch.getDefaultWriterId(), 0)));
+        SinkWriter.loadChain(table, stored.orElse(new SinkCheckpoint(batch.getQueryWriterId(), 0)));
     SinkWriter writer = selectWriter(chain, batch);
-    if (batch.replayed() && !writer.getId().equals(batch.getDefaultWriterId())) {
+    if (batch.replayed() && !writer.getId().equals(batch.getQueryWriterId())) {
       // After a rollback, the first release has ignored the stored writer id.
-      Optional<Committed> duplicate = findOwnCommit(table, batch, batch.getDefaultWriterId());
+      Optional<Committed> duplicate = findOwnCommit(table, batch, batch.getQueryWriterId());
       if (duplicate.isPresent()) {
         return duplicate;
       }
     }
     boolean hasWriterId = stored.isPresent() || chain.size() > 1;
-    List<SinkWriter> formerWriters = List.of();
-    if (requestedId.isPresent()
-        ? !requestedId.get().equals(writer.getId())
-        : !hasWriterId && batch.epoch() == 0) {
+    Optional<SinkWriter> formerWriter = Optional.empty();
+    // The complete mode replaces all rows, so a new checkpoint cannot add its input twice.
+    boolean startsAppending =
+        !hasWriterId && batch.epoch() == 0 && query.outputMode().equals(OutputMode.Append());
+    if (requestedId.isPresent() ? !requestedId.get().equals(writer.getId()) : startsAppending) {
       Optional<Committed> duplicate = finishWriter(writer, batch);
       if (duplicate.isPresent()) {
         return duplicate;
@@ -77,27 +79,25 @@ public final class SinkRun {
           !hasWriterId || query.commitLog().get(batch.epoch()).isEmpty(),
           "Another driver has completed micro-batch %s",
           batch.epoch());
-      WriterChange change =
-          requestedId
-              .map(id -> new WriterChange(id, listFormerWriters(chain, batch, hasWriterId)))
-              .orElseGet(() -> GeneratedWriterIds.chooseWriter(query, table, batch));
-      formerWriters = change.formerWriters();
-      writer = SinkWriter.loadWriter(table, new SinkCheckpoint(change.writerId(), batch.epoch()));
+      if (requestedId.isPresent()) {
+        formerWriter = findFormerWriter(chain, batch, hasWriterId);
+      } else {
+        checkDefaultWriter(table, batch);
+      }
+      writer =
+          SinkWriter.loadWriter(
+              table,
+              new SinkCheckpoint(requestedId.orElse(DefaultStream.WRITER_ID), batch.epoch()));
     }
     Optional<Committed> duplicate = resumeWriter(writer, batch, operation);
     if (!hasWriterId && batch.replayed() && writer.lastBatch().isEmpty()) {
       FirstReleaseSinks.checkNoFormerWriter(query, table, batch);
     }
-    for (SinkWriter formerWriter : formerWriters) {
-      formerWriter.commitFence(batch, writer.getId());
+    if (formerWriter.isPresent()) {
+      formerWriter.get().commitFence(batch, writer.getId());
     }
     if (!stored.equals(Optional.of(writer.start()))) {
       SinkCheckpoint.FILE.writeContent(query, writer.start(), /* overwrites= */ stored.isPresent());
-    }
-    DefaultWriterIds.registerWriters(query, table, batch, chain.get(0).getId(), writer.getId());
-    if (requestedId.isEmpty() && (hasWriterId || batch.replayed())) {
-      // The query may have been edited, or a driver has died between its fences.
-      GeneratedWriterIds.storeFingerprints(query, table, batch, writer.start());
     }
     writerId = writer.getId();
     return duplicate;
@@ -142,7 +142,7 @@ public final class SinkRun {
   }
 
   /** Returns the writer under which another driver of the query could still commit, if any. */
-  private static List<SinkWriter> listFormerWriters(
+  private static Optional<SinkWriter> findFormerWriter(
       List<SinkWriter> chain, MicroBatch batch, boolean hasWriterId) {
     boolean belongsToQuery =
         chain.stream()
@@ -150,8 +150,17 @@ public final class SinkRun {
             .noneMatch(commit -> batch.namesOtherQuery(commit.batch()));
     boolean usesTable = chain.size() > 1 || chain.get(0).getNextEpoch() >= batch.epoch();
     return (hasWriterId || batch.replayed() || batch.epoch() > 0) && belongsToQuery && usesTable
-        ? List.of(chain.get(chain.size() - 1))
-        : List.of();
+        ? Optional.of(chain.get(chain.size() - 1))
+        : Optional.empty();
+  }
+
+  /** Refuses a new checkpoint without a writer id, unless it is the table's first. */
+  private static void checkDefaultWriter(Table table, MicroBatch batch) {
+    Optional<String> refusal = DefaultStream.findRefusal(table);
+    // Another driver of this checkpoint can have committed since this one read the sink file.
+    if (refusal.isPresent() && findOwnCommit(table, batch, DefaultStream.WRITER_ID).isEmpty()) {
+      throw new IllegalStateException(refusal.get());
+    }
   }
 
   /** Returns the commit of {@code batch} under {@code writerId}, if it is in effect. */

@@ -46,45 +46,6 @@ record SinkWriter(Table table, SinkCheckpoint start, Optional<CommittedBatch> la
     }
   }
 
-  /** Returns the successor of the last micro-batch that this writer has committed. */
-  private long getEndEpoch() {
-    return getNextEpoch() - (findFence().isPresent() ? 1 : 0);
-  }
-
-  Optional<CommittedBatch> findLastMicroBatch() {
-    return getEndEpoch() == 0
-        ? Optional.empty()
-        : table.findBatch(BatchId.of(getId(), getEndEpoch() - 1));
-  }
-
-  /** Returns whether restores have undone all micro-batches of this writer. */
-  boolean isUndone() {
-    long endEpoch = getEndEpoch();
-    while (endEpoch > start.firstEpoch()) {
-      OptionalLong restore = findUndoingRestore(endEpoch - 1);
-      if (restore.isEmpty()) {
-        return false;
-      }
-      endEpoch = findFirstUndoneEpoch(restore, endEpoch - 1);
-    }
-    return true;
-  }
-
-  /** Uses a binary search, because one restore undoes a contiguous range of versions. */
-  private long findFirstUndoneEpoch(OptionalLong restore, long undoneEpoch) {
-    long low = start.firstEpoch();
-    long high = undoneEpoch;
-    while (low < high) {
-      long middle = low + (high - low) / 2;
-      if (findUndoingRestore(middle).equals(restore)) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return high;
-  }
-
   /** Returns empty if micro-batch {@code epoch} is in effect or was never committed. */
   OptionalLong findUndoingRestore(long epoch) {
     return table

@@ -17,8 +17,6 @@ import java.util.regex.Pattern;
  * @param microBatchId the source id of the micro-batch that committed the fence
  */
 record WriterFence(CommittedBatch commit, String microBatchId, SinkCheckpoint successor) {
-  static final String OPERATION = "streaming fence";
-
   private static final Pattern SOURCE_ID =
       Pattern.compile("(.+?)/fence/(\\d{1,18})/(.+)", Pattern.DOTALL);
 
@@ -40,25 +38,15 @@ record WriterFence(CommittedBatch commit, String microBatchId, SinkCheckpoint su
    * @throws IllegalStateException if another driver has committed {@code fencedBatch}
    */
   static void commitFence(Table table, BatchId fencedBatch, MicroBatch batch, String successorId) {
-    try {
-      commitFence(table, fencedBatch, batch, new SinkCheckpoint(successorId, batch.epoch()));
+    String sourceId = "%s/fence/%s/%s".formatted(batch.getSourceId(), batch.epoch(), successorId);
+    try (Append append = table.beginAppend()) {
+      append.setOperation("streaming fence");
+      append.commitBatch(fencedBatch.withSourceId(sourceId));
     } catch (BatchReusedException e) {
       throw new IllegalStateException(
           "Another driver has committed batch %s of writerId=%s to table %s; stop that driver and restart the query"
               .formatted(fencedBatch.batchNumber(), fencedBatch.writerId(), table.getName()),
           e);
-    }
-  }
-
-  /** Like the other form, but throws {@link BatchReusedException}. */
-  static void commitFence(
-      Table table, BatchId fencedBatch, MicroBatch batch, SinkCheckpoint successor) {
-    String sourceId =
-        "%s/fence/%s/%s"
-            .formatted(batch.getSourceId(), successor.firstEpoch(), successor.writerId());
-    try (Append append = table.beginAppend()) {
-      append.setOperation(OPERATION);
-      append.commitBatch(fencedBatch.withSourceId(sourceId));
     }
   }
 

@@ -20,7 +20,10 @@ public final class FlinkJob {
         .fromSource(new InputSource(), WatermarkStrategy.noWatermarks(), "ids")
         .setParallelism(1)
         .map(id -> createRow(writer, id), Types.ROW(Types.STRING, Types.LONG, Types.INT, Types.INT))
-        .sinkTo(TablelogSink.builder(System.getenv("TABLELOG_WAREHOUSE"), "events").build())
+        .sinkTo(
+            TablelogSink.builder(System.getenv("TABLELOG_WAREHOUSE"), "events")
+                .setWriterId(writer)
+                .build())
         .uid("events");
     environment.execute(writer);
   }

@@ -4,6 +4,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.streaming.StreamingQuery;
 
@@ -12,6 +13,9 @@ import org.apache.spark.sql.streaming.StreamingQuery;
  * name. It exits once the file {@code end-of-input} exists and the streams have caught up.
  */
 public final class StreamJob {
+  /** The one stream of the table that needs no writer id. */
+  private static final String DEFAULT_WRITER = "spark-0";
+
   private StreamJob() {}
 
   public static void main(String[] writers) throws Exception {
@@ -27,6 +31,7 @@ public final class StreamJob {
               .coalesce(2)
               .writeStream()
               .option("checkpointLocation", checkpointRoot + "/" + writer)
+              .options(writer.equals(DEFAULT_WRITER) ? Map.of() : Map.of("writer-id", writer))
               .toTable("events"));
     }
     while (!Files.exists(Path.of("end-of-input"))) {
