@@ -1,6 +1,6 @@
 # A paused driver overwrote its successor's state
 
-**Partly open**, in the cases of the last section.
+**A stated limit** for two live drivers. A replay in the other cases of the last section is refused.
 
 **Found by** model-made directed tests of 9b1592aa.
 
@@ -19,11 +19,11 @@ micro-batch does the same, and reports those files to Spark's check that every s
 
 **Test.** `S3CheckpointTest.keepsTheStateOfACommittedMicroBatch`, `StreamRecoveryTest.keepsStateOfTheAttemptThatCommitted`, `keepsStateOfTheForeachBatchAttemptThatCommitted` and `emitsKeyThatOnlyAReplayWouldHaveJoined`.
 
-## What remains
+## Where the state cannot be kept
 
 These reasons come from reading Spark's source.
 
-- A function can evaluate the operators itself, before the connector sees any write. `keepsCommittedStateIfTheFunctionEvaluatesItsReplay` is expected to fail. If one of two writes
+- A function can evaluate the operators itself, before the connector sees any write. If one of two writes
   has committed, no state is right: the second needs the rows again, and its output can differ from the first's.
 - State checkpoint format 2 needs the ids that the tasks report, and a watermark above a stateful operator needs its output. After `ADD JAR` the rule is absent.
 - Two live drivers write the same file names before either commits, so the files, and their checksum files, can come from both.
@@ -39,3 +39,7 @@ For the first case, an attempt was built and run. It copied the state files when
 The attempt was discarded. In the second case, the state in memory would also differ from the stored one, so the output would depend on when an executor reloads it.
 
 Failing a replay whose output differs was rejected, because `dropDuplicates` may legitimately keep another row of the same key.
+
+`StateRecomputation` instead refuses by the plan: a committed micro-batch may compute its state again only from deterministic expressions and inputs that cannot have changed. An evaluation before the write shows in the operators' metrics.
+One after the write is stopped when the driver serializes its RDD, because a check in the next micro-batch would come after Spark's commit, and a restart would pass it. The tests are
+`StreamRecoveryTest.refusesToEvaluateACommittedReplayIfItsStateCanDiffer` and `refusesAReplayOfTheSinkThatCannotKeepItsState`. They replace an expected failure whose replay had no write and an edited function, which no connector can see.

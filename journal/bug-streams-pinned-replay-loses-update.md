@@ -3,5 +3,5 @@
 - **Found by:** A model tester.
 - **Symptom:** A function had two merges into a table that its stream joins. After a crash between them, the second overwrote an `UPDATE` that had run before the restart. No release had it.
 - **Cause:** The replay [read the version before its own commit](bug-streams-foreachbatch-replay-reads-own-commit.md), without validation.
-- **Fix:** It reads that version only if no other work has changed rows since, so the earlier bug remains in the other case. Validating the read instead would fail every restart.
-- **Test:** `ReplayReadTest.readsTheHeadIfAnotherJobHasChangedItsRows`.
+- **Fix:** A remaining write to that table is refused if other work has changed its rows since. Validating the read instead would fail every restart.
+- **Test:** `ReplayReadTest.refusesToOverwriteAnUpdateOfAnotherJobFromTheOriginalVersion`.

@@ -1,12 +1,12 @@
 package io.tablelog.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tablelog.client.BatchId;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
@@ -31,6 +31,49 @@ class ForeachBatchTest extends StreamFixture {
     MICRO_BATCH,
     VIEW_IN_OUTER_SESSION,
     COLLECTED_ROWS
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO output TABLE changes",
+        "MERGE INTO output t USING changes s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *",
+        "CALL lake.system.merge('output', 'changes', 'id')",
+        "REPLACE TABLE output AS SELECT id FROM changes"
+      })
+  void refusesAStatementWithoutABatchIdUnlessTheSessionOptsOut(String statement) throws Exception {
+    VoidFunction2<Dataset<Row>, Long> write =
+        (rows, epoch) -> {
+          rows.createOrReplaceTempView("changes");
+          rows.sparkSession().sql("CREATE TABLE IF NOT EXISTS other (id BIGINT)");
+          rows.sparkSession().sql(statement);
+        };
+    assertThatThrownBy(() -> runQuery(readInput(), write))
+        .hasStackTraceContaining("requires a batch id");
+    assertThat(queryRows("TABLE other")).isEmpty();
+    assertThat(getVersion("output")).isEqualTo(1);
+    allowWritesWithoutBatchId();
+    runQuery(readInput(), write);
+    assertOutput("1", "2", "3");
+  }
+
+  @Test
+  void refusesAWriteOnAnotherThreadWithoutABatchIdUnlessItOptsOut() throws Exception {
+    assertThatThrownBy(() -> appendWithOptions(Map.of()))
+        .hasStackTraceContaining("requires a batch id");
+    appendWithOptions(Map.of("no-batch-id", "true"));
+    assertOutput("1", "2", "3");
+  }
+
+  private void appendWithOptions(Map<String, String> options) throws Exception {
+    runQuery(
+        readInput(),
+        (rows, epoch) ->
+            runOnAnotherThread(
+                () -> {
+                  rows.writeTo("output").options(options).append();
+                  return true;
+                }));
   }
 
   @ParameterizedTest
@@ -254,7 +297,7 @@ class ForeachBatchTest extends StreamFixture {
   }
 
   @Test
-  void replaysCommitThatTheFirstReleaseMadeAfterADowngrade() throws Exception {
+  void requiresASourceIdToReplayACommitOfAnUnsupportedDowngrade() throws Exception {
     runQuery(readInput(), ForeachBatchTest::appendRows);
     runSql("INSERT INTO input VALUES (4, 'a')");
     // The first release commits without a source id.
@@ -264,11 +307,8 @@ class ForeachBatchTest extends StreamFixture {
             catalog.loadTable("output").commitFiles(List.of(), BatchId.of("loader", epoch)));
     deleteFromCheckpoint("commits/1");
     long expectedVersion = getVersion("output");
-    KnownBugs.expectFailure(
-        "streams-downgraded-foreachbatch-refuses-replay",
-        () ->
-            assertThatCode(() -> runQuery(readInput(), ForeachBatchTest::appendRows))
-                .doesNotThrowAnyException());
+    assertThatThrownBy(() -> runQuery(readInput(), ForeachBatchTest::appendRows))
+        .hasStackTraceContaining("set source-id to accept it");
     runQuery(
         readInput(),
         (rows, epoch) ->

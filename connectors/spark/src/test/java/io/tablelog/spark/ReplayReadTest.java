@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tablelog.testing.KnownBugs;
+import java.util.Map;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -16,6 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stream anti-joins the table {@code seen}, which its foreachBatch function writes. */
 class ReplayReadTest extends StreamFixture {
+  private Map<String, String> writeOptions = Map.of();
+
   @BeforeEach
   void createSeenTable() {
     runSql("CREATE TABLE seen AS SELECT 1L AS id, 'a' AS p");
@@ -81,21 +83,53 @@ class ReplayReadTest extends StreamFixture {
     assertOutput("2", "3");
   }
 
-  @Test
-  void givesTheRemainingWriteTheOriginalRowsAfterAReplacement() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REPLACE TABLE seen PARTITIONED BY (p) AS TABLE seen",
+        "ALTER TABLE seen DROP COLUMN p; ALTER TABLE seen ADD COLUMN p STRING"
+      })
+  void refusesAReplayWithoutTheOriginalVersionUntilItIsAccepted(String statements)
+      throws Exception {
     failAfterFirstWrite();
-    runSql("REPLACE TABLE seen PARTITIONED BY (p) AS TABLE seen");
+    runSql(statements.split(";", -1));
+    runSql("INSERT INTO input VALUES (4, 'd')");
+    acceptInexactReplay(1);
+    assertThatThrownBy(() -> appendUnseenRows("seen", "output"))
+        .hasStackTraceContaining(INEXACT_REPLAY_ERROR);
+    assertOutput();
+    acceptInexactReplay(0);
     appendUnseenRows("seen", "output");
-    KnownBugs.expectFailure(
-        "streams-foreachbatch-replay-reads-own-commit", () -> assertOutput("2", "3"));
+    assertOutput("4");
   }
 
   @Test
-  void readsTheHeadIfAnotherJobHasChangedItsRows() throws Exception {
+  void refusesOnlyARemainingWriteAfterACommitWithACustomSourceId() throws Exception {
+    writeOptions = Map.of("source-id", "custom");
+    failAfterFirstWrite();
+    assertThatThrownBy(() -> appendUnseenRows("seen", "output"))
+        .hasStackTraceContaining(INEXACT_REPLAY_ERROR);
+    appendUnseenRows("seen");
+    assertThat(queryRows("SELECT id FROM seen")).containsExactlyInAnyOrder("1", "2", "3");
+  }
+
+  @Test
+  void resumesAfterAllWritesIfAnotherJobHasChangedTheTable() throws Exception {
+    appendUnseenRows("output", "seen");
+    deleteFromCheckpoint("commits/0");
+    runSql("INSERT INTO seen VALUES (9, 'b')", "INSERT INTO input VALUES (4, 'd'), (9, 'b')");
+    appendUnseenRows("output", "seen");
+    assertOutput("2", "3", "4");
+  }
+
+  @Test
+  void refusesToOverwriteAnUpdateOfAnotherJobFromTheOriginalVersion() throws Exception {
     runSql("INSERT INTO seen VALUES (2, 'b')");
     registerHook(() -> {});
     assertThatThrownBy(() -> mergeEachRow(1, -1)).hasStackTraceContaining("id=-1");
     runSql("UPDATE seen SET p = 'changed' WHERE id = 2");
+    assertThatThrownBy(() -> mergeEachRow(1, 2)).hasStackTraceContaining(INEXACT_REPLAY_ERROR);
+    acceptInexactReplay(0);
     mergeEachRow(1, 2);
     assertThat(queryRows("TABLE seen")).containsExactlyInAnyOrder("1,a+", "2,changed+");
   }
@@ -105,8 +139,7 @@ class ReplayReadTest extends StreamFixture {
     failAfterFirstWrite();
     runSql("INSERT INTO seen VALUES (9, 'b')");
     appendUnseenRows("seen", "output");
-    KnownBugs.expectFailure(
-        "streams-foreachbatch-replay-reads-own-commit", () -> assertOutput("2", "3"));
+    assertOutput("2", "3");
   }
 
   @Test
@@ -116,6 +149,7 @@ class ReplayReadTest extends StreamFixture {
     assertThatThrownBy(() -> mergeEachRow(1, -1)).hasStackTraceContaining("id=-1");
     registerHook(runConcurrently("UPDATE seen SET p = 'changed' WHERE id = 2"));
     assertThatThrownBy(() -> mergeEachRow(1, 2)).hasStackTraceContaining("CommitConflictException");
+    acceptInexactReplay(0);
     mergeEachRow(1, 2);
     assertThat(queryRows("TABLE seen")).containsExactlyInAnyOrder("1,a+", "2,changed+");
   }
@@ -155,6 +189,7 @@ class ReplayReadTest extends StreamFixture {
                 .option("writer-id", "write-" + index)
                 .option("batch-number", epoch)
                 .option("mergeSchema", true)
+                .options(writeOptions)
                 .append();
           }
         };

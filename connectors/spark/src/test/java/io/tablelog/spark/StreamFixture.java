@@ -2,6 +2,7 @@ package io.tablelog.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
  * The tables {@code input}, with the ids 1 to 3 in three files, and {@code output}, which is empty.
  */
 abstract class StreamFixture extends SparkFixture {
+  static final String INEXACT_REPLAY_ERROR = "set spark.tablelog.acceptInexactReplay=";
+
   @BeforeEach
   final void createTables() {
     runSql(
@@ -52,5 +55,18 @@ abstract class StreamFixture extends SparkFixture {
 
   final void deleteCheckpoint() throws IOException {
     FileUtils.deleteDirectory(directory.resolve("checkpoint").toFile());
+  }
+
+  final void acceptInexactReplay(long epoch) throws IOException {
+    String queryId =
+        new ObjectMapper()
+            .readTree(directory.resolve("checkpoint/metadata").toFile())
+            .get("id")
+            .asText();
+    spark.conf().set("spark.tablelog.acceptInexactReplay", queryId + "/" + epoch);
+  }
+
+  final void allowWritesWithoutBatchId() {
+    spark.conf().set("spark.tablelog.noBatchId", true);
   }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitConflictException;
-import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +21,7 @@ import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamRecoveryTest extends StreamFixture {
@@ -42,14 +42,17 @@ class StreamRecoveryTest extends StreamFixture {
   }
 
   private void appendEachBatch(Dataset<Row> input) throws Exception {
-    VoidFunction2<Dataset<Row>, Long> append =
-        (rows, epoch) ->
-            rows.writeTo("output")
-                .option("txnAppId", "loader")
-                .option("txnVersion", epoch)
-                .append();
+    runFunction(input, StreamRecoveryTest::appendRows);
+  }
+
+  private static void appendRows(Dataset<Row> rows, long epoch) throws Exception {
+    rows.writeTo("output").option("txnAppId", "loader").option("txnVersion", epoch).append();
+  }
+
+  private void runFunction(Dataset<Row> input, VoidFunction2<Dataset<Row>, Long> function)
+      throws Exception {
     createWriter(input)
-        .foreachBatch(append)
+        .foreachBatch(function)
         .trigger(Trigger.AvailableNow())
         .start()
         .awaitTermination();
@@ -239,19 +242,53 @@ class StreamRecoveryTest extends StreamFixture {
     assertOutput("101", "102", "103");
   }
 
-  @Test
-  void keepsCommittedStateIfTheFunctionEvaluatesItsReplay() throws Exception {
-    appendEachBatch(readDistinctShiftedIds(100));
+  @ParameterizedTest
+  @CsvSource({
+    "'JOIN users USING (id)', true, true",
+    "'JOIN users USING (id)', false, true",
+    "'WHERE rand() < id', true, true",
+    "'JOIN range(9) USING (id)', true, false",
+    "'WHERE id > 0', false, false"
+  })
+  void refusesToEvaluateACommittedReplayIfItsStateCanDiffer(
+      String clause, boolean countsFirst, boolean isRefused) throws Exception {
+    runSql("CREATE TABLE users AS SELECT id FROM range(9)");
+    readInput().createOrReplaceTempView("events");
+    Dataset<Row> input = spark.sql("SELECT * FROM events " + clause).dropDuplicates();
+    VoidFunction2<Dataset<Row>, Long> countAndAppend =
+        (rows, epoch) -> {
+          if (countsFirst) {
+            rows.count();
+          }
+          appendRows(rows, epoch);
+          if (!countsFirst) {
+            rows.count();
+          }
+        };
+    runFunction(input, countAndAppend);
     deleteFromCheckpoint("commits/0");
-    createWriter(readDistinctShiftedIds(200))
-        .foreachBatch((VoidFunction2<Dataset<Row>, Long>) (rows, epoch) -> rows.count())
-        .trigger(Trigger.AvailableNow())
-        .start()
-        .awaitTermination();
-    runSql("INSERT INTO input VALUES (1, 'a')");
-    appendEachBatch(readDistinctShiftedIds(100));
-    KnownBugs.expectFailure(
-        "known-k12-loser-overwrites-state-file", () -> assertOutput("101", "102", "103"));
+    runSql("INSERT INTO users VALUES (9)", "INSERT INTO input VALUES (1, 'a'), (4, 'a')");
+    if (isRefused) {
+      for (int run = 0; run < 2; run++) {
+        assertThatThrownBy(() -> runFunction(input, countAndAppend))
+            .hasStackTraceContaining(INEXACT_REPLAY_ERROR);
+      }
+      acceptInexactReplay(0);
+    }
+    runFunction(input, countAndAppend);
+    assertOutput("1", "2", "3", "4");
+  }
+
+  @Test
+  void refusesAReplayOfTheSinkThatCannotKeepItsState() throws Exception {
+    runSql("CREATE TABLE users AS SELECT 1L AS id");
+    deduplicateKnownUsers();
+    deleteFromCheckpoint("commits/0", "state/0/1/1.delta");
+    runSql("INSERT INTO users VALUES (2), (4)", "INSERT INTO input VALUES (4, 'b')");
+    assertThatThrownBy(this::deduplicateKnownUsers).hasStackTraceContaining(INEXACT_REPLAY_ERROR);
+    acceptInexactReplay(0);
+    deduplicateKnownUsers();
+    assertOutput("1", "4");
   }
 
   @Test
@@ -316,6 +353,7 @@ class StreamRecoveryTest extends StreamFixture {
   }
 
   private void mergeEachBatch(Dataset<Row> input) throws Exception {
+    allowWritesWithoutBatchId();
     VoidFunction2<Dataset<Row>, Long> merge =
         (rows, epoch) ->
             rows.as("s")
@@ -357,6 +395,7 @@ class StreamRecoveryTest extends StreamFixture {
   void validatesAntiJoinAfterAWriteThatCommittedNothing(String statement) {
     Runnable insert = runConcurrently("INSERT INTO output VALUES (2, 'b')");
     registerHook(insert);
+    allowWritesWithoutBatchId();
     VoidFunction2<Dataset<Row>, Long> append =
         (rows, epoch) -> {
           rows.sparkSession().sql(statement);
@@ -382,6 +421,7 @@ class StreamRecoveryTest extends StreamFixture {
         isOwnReplacement
             ? () -> {}
             : runConcurrently("REPLACE TABLE output AS SELECT 2L AS id, 'b' AS p"));
+    allowWritesWithoutBatchId();
     VoidFunction2<Dataset<Row>, Long> append =
         (rows, epoch) -> {
           rows.selectExpr("run_hook(id)").collectAsList();
@@ -412,6 +452,7 @@ class StreamRecoveryTest extends StreamFixture {
     Dataset<Row> newRows = readNewIdsDuringInsert();
     assertThatThrownBy(() -> appendEachBatch(newRows))
         .hasRootCauseInstanceOf(CommitConflictException.class);
+    allowWritesWithoutBatchId();
     VoidFunction2<Dataset<Row>, Long> appendInTwoSteps =
         (rows, epoch) -> {
           rows.where("id < 3").writeTo("output").append();

@@ -20,6 +20,7 @@ import io.tablelog.spark.session.StreamingQueries;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.internal.SQLConf;
 import scala.jdk.javaapi.CollectionConverters;
@@ -33,12 +34,18 @@ public final class BatchIds {
   private static final OptionSpec<String> SOURCE_ID =
       OptionSpec.of("source-id", "text", text -> text);
 
+  /** Declares that a write in foreachBatch may be repeated by a replay. */
+  static final OptionSpec<Boolean> NO_BATCH_ID = OptionSpec.ofBoolean("no-batch-id");
+
   /** The write options that name a batch. */
   public static final List<OptionSpec<?>> OPTIONS = List.of(WRITER_ID, BATCH_NUMBER, SOURCE_ID);
 
   private static final String PREFIX = "spark.tablelog.";
+  private static final String NO_BATCH_ID_SETTING = PREFIX + "noBatchId";
   private static final String DELTA_PREFIX = "spark.databricks.delta.write.";
   private static final String DELTA_AUTO_RESET = DELTA_PREFIX + "txnVersion.autoReset.enabled";
+  private static final Set<String> STREAM_SETTINGS =
+      Set.of(NO_BATCH_ID_SETTING, ForeachBatchRetries.TIMEOUT_SETTING, ReplayChecks.ACCEPT_SETTING);
 
   private BatchIds() {}
 
@@ -50,6 +57,10 @@ public final class BatchIds {
   @CanIgnoreReturnValue
   public static Optional<BatchId> takeBatchId(Map<String, String> options) {
     Optional<BatchId> batch = findBatchId(options);
+    checkArgument(
+        batch.isPresent() || allowsNoBatchId(options),
+        "A write in foreachBatch requires a batch id, because Spark repeats the function after a failure. Set the write options writer-id, which must be unique to this write, and batch-number, as the epoch; or for SQL the settings spark.tablelog.writerId and spark.tablelog.batchNumber. If repeating the write is harmless, set the write option no-batch-id=true, or %s=true before the query starts",
+        NO_BATCH_ID_SETTING);
     if (selectBatchOptions(options).isEmpty()) {
       unsetBatchNumber(PREFIX);
       if (Boolean.parseBoolean(getSettings().getConfString(DELTA_AUTO_RESET, "false"))) {
@@ -59,11 +70,34 @@ public final class BatchIds {
     return batch;
   }
 
+  private static boolean allowsNoBatchId(Map<String, String> options) {
+    // A thread that the function has created keeps the query's local property after its return.
+    boolean isInFunction =
+        StreamingQueries.findCurrentQuery()
+            .filter(StreamingQueries::usesForeachBatch)
+            .filter(StreamingQueries::isRunningMicroBatch)
+            .isPresent();
+    return !isInFunction
+        || OptionSet.of("write option", NO_BATCH_ID)
+            .parseOptions(Maps.filterKeys(options, NO_BATCH_ID::matchesKey))
+            .findValue(NO_BATCH_ID)
+            .orElseGet(
+                () ->
+                    Boolean.parseBoolean(
+                        getSettings().getConfString(NO_BATCH_ID_SETTING, "false")));
+  }
+
   /** Commits {@code job} under the batch id of {@link #takeBatchId}. */
   public static JobResult commitJob(Job job, Map<String, String> options) {
     Optional<BatchId> batch = takeBatchId(options);
-    if (findMicroBatch().isPresent()) {
+    Optional<MicroBatch> microBatch = findMicroBatch();
+    if (microBatch.isPresent()) {
       checkRetry(job, batch);
+      if (microBatch.get().replayed()
+          && job instanceof TableJob change
+          && callInterruptibly(() -> batch.flatMap(change.getTable()::findBatch)).isEmpty()) {
+        ReplayChecks.checkNewWrite(change.getTable().getName());
+      }
     }
     JobResult result =
         callInterruptibly(() -> batch.map(job::commitBatch).orElseGet(job::commitWithoutBatchId));
@@ -145,7 +179,7 @@ public final class BatchIds {
                 setting.getKey().startsWith(prefix)
                     && !setting.getKey().equals(ReadVersions.SETTING)
                     && !setting.getKey().startsWith(CommitReports.PREFIX)
-                    && !setting.getKey().equals(ForeachBatchRetries.TIMEOUT_SETTING))
+                    && !STREAM_SETTINGS.contains(setting.getKey()))
         .collect(
             toMap(setting -> setting.getKey().substring(prefix.length()), Map.Entry::getValue));
   }

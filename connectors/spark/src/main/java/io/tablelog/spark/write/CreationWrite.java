@@ -130,6 +130,7 @@ public final class CreationWrite extends PartitionedWrite implements RetryableWr
     var conversion =
         InputColumns.addCheck(List.of(), options.findReplaceWhere(target.definition().getSchema()));
     Optional<BatchId> batch = BatchIds.takeBatchId(rawOptions);
+    ReplayChecks.checkNewWrite(target.name());
     TableCreation creation = beginCreation();
     Optional<ReadSet> reads = target.replaced().map(replaced -> recordReads(replaced, creation));
     var table =

@@ -35,8 +35,6 @@ final class ForeachBatchRetries {
       new CheckpointFile<>("tablelog-foreach-batch", SourceIdStart.class);
   private static final Cache<StreamExecution, @Nullable SourceIdStart> STARTS =
       Caffeine.newBuilder().weakKeys().build();
-  private static final Cache<StreamExecution, Long> COMMITTED_EPOCHS =
-      Caffeine.newBuilder().weakKeys().build();
 
   private ForeachBatchRetries() {}
 
@@ -62,7 +60,12 @@ final class ForeachBatchRetries {
             .map(MicroBatch::of)
             .filter(running -> running.getSourceId().equals(batch.sourceId()));
     if (origin.isEmpty()) {
-      return table.findDuplicate(batch, operation);
+      Optional<Committed> duplicate = table.findDuplicate(batch, operation);
+      if (query.isPresent() && duplicate.isPresent()) {
+        recordCustomCommit(
+            query.get(), table, new CommittedBatch(batch, duplicate.get().version()));
+      }
+      return duplicate;
     }
     boolean requiresSourceId = recordSourceIdStart(query.orElseThrow(), origin.get());
     Optional<CommittedBatch> original = table.findBatch(batch);
@@ -71,14 +74,18 @@ final class ForeachBatchRetries {
     }
     Optional<Committed> duplicate =
         original.map(commit -> origin.get().confirmDuplicate(table, commit, operation));
-    duplicate.ifPresent(unused -> COMMITTED_EPOCHS.put(query.orElseThrow(), origin.get().epoch()));
+    duplicate.ifPresent(
+        unused -> ReplayChecks.of(query.orElseThrow()).recordOwnCommit(table.getName()));
     return duplicate;
   }
 
-  /** Returns whether a write has found a commit that the running micro-batch has made. */
-  static boolean hasOwnCommit(StreamExecution query) {
-    Long epoch = COMMITTED_EPOCHS.getIfPresent(query);
-    return epoch != null && epoch == query.getLatestExecutionContext().batchId();
+  /** A custom source id names no micro-batch, so a replay may have made any recent commit. */
+  private static void recordCustomCommit(
+      StreamExecution query, Table table, CommittedBatch commit) {
+    MicroBatch batch = MicroBatch.of(query);
+    if (batch.replayed() && batch.mayPrecedeCommit(table.readCommitTime(commit))) {
+      ReplayChecks.of(query).recordOwnCommit(table.getName());
+    }
   }
 
   /** Throws if {@code batch} has a commit that a running micro-batch must not take for its own. */

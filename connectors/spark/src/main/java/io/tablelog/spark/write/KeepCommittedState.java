@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.plans.physical.AllTuples$;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.execution.ColumnarRule;
@@ -21,6 +23,7 @@ import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.execution.streaming.state.StateStoreCoordinatorRef;
 import org.apache.spark.sql.execution.streaming.state.StateStoreId;
 import org.apache.spark.sql.execution.streaming.state.StateStoreProviderId;
+import scala.reflect.ClassTag;
 
 /**
  * Keeps the state files of the attempt that committed a micro-batch. Spark would compute them again
@@ -36,20 +39,45 @@ public final class KeepCommittedState extends ColumnarRule {
   private static final class WrapSinkInput extends Rule<SparkPlan> {
     @Override
     public SparkPlan apply(SparkPlan plan) {
-      if (!(plan instanceof WriteToDataSourceV2Exec sink
+      if (!isStateful(plan)) {
+        return plan;
+      }
+      if (plan instanceof WriteToDataSourceV2Exec sink
           && sink.batchWrite()
               instanceof org.apache.spark.sql.execution.streaming.sources.MicroBatchWrite batch
           && batch.writeSupport() instanceof MicroBatchWrite write
-          && write.mayBeReplay()
-          && canSkipOperators(sink.query()))) {
-        return plan;
+          && write.mayBeReplay()) {
+        SparkPlan input =
+            new ReplayInputExec(
+                sink.query(),
+                child -> write.isDuplicate() ? executeDuplicate(child) : child.execute());
+        return plan.withNewChildren(Seqs.collect(Stream.of(input)));
       }
-      return plan.withNewChildren(
-          Seqs.collect(
-              Stream.of(
+      return StreamingQueries.findCurrentQuery()
+          .filter(
+              query -> StreamingQueries.usesForeachBatch(query) && MicroBatch.of(query).replayed())
+          .<SparkPlan>map(
+              query ->
                   new ReplayInputExec(
-                      sink.query(), () -> write.isDuplicate() && hasStateFiles(sink.query())))));
+                      plan,
+                      child -> new StateRecomputation(query, child).guardRows(child.execute())))
+          .orElse(plan);
     }
+  }
+
+  private static RDD<InternalRow> executeDuplicate(SparkPlan input) {
+    if (canSkipOperators(input) && hasStateFiles(input)) {
+      advanceWatermarks(input);
+      return input.session().sparkContext().emptyRDD(ClassTag.apply(InternalRow.class));
+    }
+    new StateRecomputation(StreamingQueries.getCurrentQuery(), input).checkRecomputation();
+    return input.execute();
+  }
+
+  private static void advanceWatermarks(SparkPlan input) {
+    Seqs.stream(input.map(node -> node))
+        .filter(EventTimeWatermarkExec.class::isInstance)
+        .forEach(watermark -> watermark.execute().count());
   }
 
   /**
@@ -63,13 +91,18 @@ public final class KeepCommittedState extends ColumnarRule {
       return;
     }
     SparkPlan input = execution.executedPlan();
-    if (!(ForeachBatchRetries.hasOwnCommit(query)
+    boolean hasOwnCommit = ReplayChecks.of(query).hasOwnCommit();
+    if (!(hasOwnCommit
         && canSkipOperators(input)
+        && !hasStoredState(input)
         && hasStateFiles(input))) {
+      if (hasOwnCommit) {
+        new StateRecomputation(query, input).checkRecomputation();
+      }
       execution.toRdd().count();
       return;
     }
-    ReplayInputExec.advanceWatermarks(input);
+    advanceWatermarks(input);
     // Spark fails a micro-batch of foreachBatch unless each state store has reported its version.
     StateStoreCoordinatorRef coordinator = query.sparkSession().streams().stateStoreCoordinator();
     Seqs.stream(input.map(node -> node))
@@ -88,13 +121,20 @@ public final class KeepCommittedState extends ColumnarRule {
    * output.
    */
   private static boolean canSkipOperators(SparkPlan input) {
-    return isStateful(input)
-        && !StatefulOperatorStateInfo.enableStateStoreCheckpointIds(input.conf())
+    return !StatefulOperatorStateInfo.enableStateStoreCheckpointIds(input.conf())
         && !input.exists(node -> node instanceof EventTimeWatermarkExec && isStateful(node));
   }
 
   private static boolean isStateful(SparkPlan plan) {
-    return plan.exists(StateStoreWriter.class::isInstance);
+    // A batch query can have such operators too, without a state location.
+    return plan.exists(
+        node -> node instanceof StateStoreWriter operator && operator.stateInfo().isDefined());
+  }
+
+  /** Returns whether a task of this attempt has committed a state store. */
+  private static boolean hasStoredState(SparkPlan input) {
+    return input.exists(
+        node -> node.metrics().get("numStateStoreInstances").exists(count -> count.value() > 0));
   }
 
   /** Tasks store their state before the sink commits, but a copy of a checkpoint can lack it. */

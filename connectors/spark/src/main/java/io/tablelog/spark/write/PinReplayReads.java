@@ -2,6 +2,7 @@ package io.tablelog.spark.write;
 
 import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 
+import io.tablelog.client.CommittedBatch;
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
@@ -14,6 +15,7 @@ import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.connector.catalog.TableChange;
@@ -37,70 +39,99 @@ public final class PinReplayReads extends Rule<LogicalPlan> {
       return plan;
     }
     return StreamingQueries.findCurrentQuery()
-        .map(MicroBatch::of)
-        .filter(MicroBatch::replayed)
+        .filter(
+            query ->
+                MicroBatch.of(query).replayed() && !ReplayChecks.of(query).acceptsInexactReplay())
         .map(
-            batch ->
+            query ->
                 plan.transformUpWithSubqueries(
-                    PartialFunction.fromFunction(node -> pinRelation(node, batch))))
+                    PartialFunction.fromFunction(
+                        node -> pinRelation(node, MicroBatch.of(query), ReplayChecks.of(query)))))
         .orElse(plan);
   }
 
-  private static LogicalPlan pinRelation(LogicalPlan node, MicroBatch batch) {
+  private static LogicalPlan pinRelation(LogicalPlan node, MicroBatch batch, ReplayChecks checks) {
     TableVersion head = VersionedTable.findHeadVersion(node).orElse(null);
     if (head == null) {
       return node;
     }
+    String tableName = head.table().getName();
+    Long ownVersion =
+        callInterruptibly(() -> findFirstOwnVersion(head, batch, checks)).orElse(null);
+    if (ownVersion == null) {
+      checks.recordHeadRead(tableName);
+      return node;
+    }
     var relation = (DataSourceV2Relation) node;
-    return callInterruptibly(() -> findSnapshotBeforeCommit(head, batch))
-        .flatMap(
-            snapshot -> adaptSchema((VersionedTable) relation.table(), head.travelTo(snapshot)))
-        .map(
-            version -> {
-              LogicalPlan alias = VersionedTable.pinRelation(relation, version);
-              // Only the micro-batch's own commits have changed rows between the two versions.
-              alias.children().head().setTagValue(ReadSet.VALIDATED_VERSION, head);
-              return alias;
-            })
-        .orElse(node);
+    TableVersion earlier =
+        callInterruptibly(() -> findSnapshot(() -> head.table().getSnapshotAt(ownVersion - 1)))
+            .flatMap(
+                snapshot -> adaptSchema((VersionedTable) relation.table(), head.travelTo(snapshot)))
+            .orElse(null);
+    if (earlier == null) {
+      checks.refuseReplay(
+          "the stream reads table %s, and the version before its own commit in version %s has expired, was replaced, or has other columns"
+              .formatted(tableName, ownVersion));
+      return node;
+    }
+    LogicalPlan alias = VersionedTable.pinRelation(relation, earlier);
+    // ReplayChecks refuses a write to this table if another job has changed it before the head.
+    alias.children().head().setTagValue(ReadSet.VALIDATED_VERSION, head);
+    return alias;
   }
 
   /**
-   * Returns the version before the first commit with which {@code batch} changed rows, if it is
-   * retained. Returns empty if other work has changed rows since, which a remaining write would
-   * overwrite with values from that version.
+   * Returns the first commit of {@code batch} that is in effect, and records later ones of other
+   * jobs.
    */
-  private static Optional<Snapshot> findSnapshotBeforeCommit(TableVersion head, MicroBatch batch) {
-    if (!batch.mayPrecedeCommit(head.snapshot().getTimestamp())) {
+  private static Optional<Long> findFirstOwnVersion(
+      TableVersion head, MicroBatch batch, ReplayChecks checks) {
+    Snapshot current = head.snapshot();
+    if (!batch.mayPrecedeCommit(current.getTimestamp())) {
       return Optional.empty();
     }
     Table table = head.table();
-    long firstOwnVersion = 0;
-    for (HistoryEntry entry :
-        table.readHistory(findStartVersion(head, batch), head.snapshot().getVersion())) {
-      if (entry.kind() == HistoryEntry.Kind.COMPACTION
-          || entry.added().fileCount() + entry.removed().fileCount() == 0) {
-        continue;
-      }
-      boolean isOwnCommit = entry.batch().sourceId().equals(batch.getSourceId());
-      if (firstOwnVersion > 0 && !isOwnCommit) {
-        return Optional.empty();
-      } else if (firstOwnVersion == 0
-          && isOwnCommit
-          && table.findUndoingRestore(entry.version()).isEmpty()) {
-        firstOwnVersion = entry.version();
+    Optional<Snapshot> start =
+        findSnapshot(() -> table.getSnapshotAt(batch.getEarliestCommitTime()));
+    long startVersion =
+        start
+            .map(Snapshot::getVersion)
+            .orElse(Math.max(current.getOldestRetainedVersion(), current.getIncarnation()));
+    Optional<Long> ownVersion =
+        start.isPresent()
+            ? Optional.empty()
+            : searchLastBatches(table, batch).filter(version -> version <= startVersion);
+    for (HistoryEntry entry : table.readHistory(startVersion, current.getVersion())) {
+      if (entry.batch().sourceId().equals(batch.getSourceId())) {
+        if (ownVersion.isEmpty() && table.findUndoingRestore(entry.version()).isEmpty()) {
+          ownVersion = Optional.of(entry.version());
+        }
+      } else if (ownVersion.isPresent()
+          && entry.kind() != HistoryEntry.Kind.COMPACTION
+          && entry.added().fileCount() + entry.removed().fileCount() > 0) {
+        checks.recordUnreadVersion(table.getName(), entry.version());
       }
     }
-    return firstOwnVersion == 0
-        ? Optional.empty()
-        : Optional.of(table.getSnapshotAt(firstOwnVersion - 1));
+    return ownVersion;
   }
 
-  private static long findStartVersion(TableVersion head, MicroBatch batch) {
+  /**
+   * Unlike the history, batch ids survive the expiry of versions and a replacement of the table.
+   */
+  private static Optional<Long> searchLastBatches(Table table, MicroBatch batch) {
+    return table.listWriterIds("").stream()
+        .flatMap(writerId -> table.findLastBatch(writerId).stream())
+        .filter(commit -> commit.batch().sourceId().equals(batch.getSourceId()))
+        .map(CommittedBatch::version)
+        .filter(version -> table.findUndoingRestore(version).isEmpty())
+        .min(Long::compare);
+  }
+
+  private static Optional<Snapshot> findSnapshot(Supplier<Snapshot> loadSnapshot) {
     try {
-      return head.table().getSnapshotAt(batch.getEarliestCommitTime()).getVersion();
+      return Optional.of(loadSnapshot.get());
     } catch (VersionUnavailableException e) {
-      return Math.max(head.snapshot().getOldestRetainedVersion(), head.snapshot().getIncarnation());
+      return Optional.empty();
     }
   }
 

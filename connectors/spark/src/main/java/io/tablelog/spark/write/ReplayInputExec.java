@@ -1,45 +1,30 @@
 package io.tablelog.spark.write;
 
 import io.tablelog.spark.convert.Seqs;
-import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.execution.SparkPlan;
-import org.apache.spark.sql.execution.streaming.operators.stateful.EventTimeWatermarkExec;
 import scala.collection.immutable.IndexedSeq;
 import scala.collection.immutable.Seq;
-import scala.reflect.ClassTag;
 
-/**
- * Returns the rows of its child, or only advances its watermarks if {@code skipsRows} holds. Spark
- * copies it by its public constructor.
- */
+/** Runs its child through {@code executor}. Spark copies it by its public constructor. */
 public final class ReplayInputExec extends SparkPlan {
   private static final long serialVersionUID = 1;
 
   private final SparkPlan child;
-  private final transient BooleanSupplier skipsRows;
+  private final transient Function<SparkPlan, RDD<InternalRow>> executor;
 
-  public ReplayInputExec(SparkPlan child, BooleanSupplier skipsRows) {
+  public ReplayInputExec(SparkPlan child, Function<SparkPlan, RDD<InternalRow>> executor) {
     this.child = child;
-    this.skipsRows = skipsRows;
+    this.executor = executor;
   }
 
   @Override
   public RDD<InternalRow> doExecute() {
-    if (!skipsRows.getAsBoolean()) {
-      return child.execute();
-    }
-    advanceWatermarks(child);
-    return sparkContext().emptyRDD(ClassTag.apply(InternalRow.class));
-  }
-
-  static void advanceWatermarks(SparkPlan input) {
-    Seqs.stream(input.map(node -> node))
-        .filter(EventTimeWatermarkExec.class::isInstance)
-        .forEach(watermark -> watermark.execute().count());
+    return executor.apply(child);
   }
 
   @Override
@@ -54,7 +39,7 @@ public final class ReplayInputExec extends SparkPlan {
 
   @Override
   public SparkPlan withNewChildrenInternal(IndexedSeq<SparkPlan> children) {
-    return new ReplayInputExec(children.head(), skipsRows);
+    return new ReplayInputExec(children.head(), executor);
   }
 
   @Override
@@ -69,7 +54,7 @@ public final class ReplayInputExec extends SparkPlan {
 
   @Override
   public Object productElement(int index) {
-    return index == 0 ? child : skipsRows;
+    return index == 0 ? child : executor;
   }
 
   @Override

@@ -53,6 +53,7 @@ public final class WriteOptions {
               MERGE_SCHEMA,
               OVERWRITE_SCHEMA,
               ReadVersions.OPTION,
+              BatchIds.NO_BATCH_ID,
               OptionSpec.ofChoice("isolation-level", "serializable"))
           .withOptions(FILE_OPTIONS)
           .withOptions(BatchIds.OPTIONS)

@@ -147,6 +147,8 @@ record StreamJob(
 
   private static void mergeBatch(Dataset<Row> rows) {
     rows.createOrReplaceTempView("batch");
+    // The upsert is idempotent.
+    rows.sparkSession().conf().set("spark.tablelog.noBatchId", true);
     rows.sparkSession()
         .sql(
             "MERGE INTO "

@@ -1,0 +1,89 @@
+package io.tablelog.spark.write;
+
+import io.tablelog.spark.session.VersionedTable;
+import java.io.IOException;
+import java.io.ObjectOutputStream;
+import java.io.Serializable;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.execution.LocalTableScanExec;
+import org.apache.spark.sql.execution.RangeExec;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.datasources.v2.BatchScanExec;
+import org.apache.spark.sql.execution.exchange.ReusedExchangeExec;
+import org.apache.spark.sql.execution.streaming.operators.stateful.StateStoreWriter;
+import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
+import scala.Function1;
+import scala.collection.Iterator;
+import scala.reflect.ClassTag;
+
+/**
+ * Refuses to compute the state of a committed micro-batch again if the result can differ from the
+ * committed output.
+ */
+final class StateRecomputation {
+  private final ReplayChecks checks;
+  private final boolean mayDiffer;
+
+  StateRecomputation(StreamExecution query, SparkPlan input) {
+    MicroBatch batch = MicroBatch.of(query);
+    checks = ReplayChecks.of(query);
+    mayDiffer =
+        input.exists(node -> node instanceof StateStoreWriter && !isRepeatable(node, batch));
+  }
+
+  private static boolean isRepeatable(SparkPlan plan, MicroBatch batch) {
+    if (plan.expressions().exists(expression -> !expression.deterministic())
+        || plan.subqueries().exists(subquery -> !isRepeatable(subquery, batch))) {
+      return false;
+    } else if (plan instanceof ReusedExchangeExec reused) {
+      return isRepeatable(reused.child(), batch);
+    } else if (plan instanceof BatchScanExec scan && scan.table() instanceof VersionedTable table) {
+      return table.getTableVersion().timeTravel()
+          || !batch.mayPrecedeCommit(table.getTableVersion().snapshot().getTimestamp());
+    } else if (plan.children().nonEmpty()) {
+      return plan.children().forall(child -> isRepeatable(child, batch));
+    }
+    return plan instanceof LocalTableScanExec
+        || plan instanceof RangeExec
+        || plan.logicalLink().exists(source -> source.isStreaming());
+  }
+
+  /** Must precede each recomputation for a committed micro-batch. */
+  void checkRecomputation() {
+    if (mayDiffer) {
+      checks.refuseReplay(
+          "an earlier attempt has committed its output, and this one computes the state again from a nondeterministic expression or a static input that may have changed");
+    }
+  }
+
+  /** Returns {@code rows}, whose jobs are checked once a write has found its own commit. */
+  RDD<InternalRow> guardRows(RDD<InternalRow> rows) {
+    return rows.mapPartitions(
+        new JobGuard(this), /* preservesPartitioning= */ true, ClassTag.apply(InternalRow.class));
+  }
+
+  /** The driver serializes an RDD for each stage, which is its only hook before the tasks start. */
+  private static final class JobGuard
+      implements Function1<Iterator<InternalRow>, Iterator<InternalRow>>, Serializable {
+    private static final long serialVersionUID = 1;
+
+    private final transient StateRecomputation recomputation;
+
+    JobGuard(StateRecomputation recomputation) {
+      this.recomputation = recomputation;
+    }
+
+    @Override
+    public Iterator<InternalRow> apply(Iterator<InternalRow> rows) {
+      return rows;
+    }
+
+    private void writeObject(ObjectOutputStream output) throws IOException {
+      if (recomputation.checks.hasOwnCommit()) {
+        recomputation.checkRecomputation();
+      }
+      output.defaultWriteObject();
+    }
+  }
+}
