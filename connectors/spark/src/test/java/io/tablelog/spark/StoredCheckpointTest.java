@@ -50,9 +50,19 @@ class StoredCheckpointTest extends SparkFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"default_id, 1", "named, 0", "each_batch, 1", "seeded, 1"})
-  void resumesOnlyOriginalCheckpointOfSecondRelease(String sink, int lastEpoch) throws Exception {
-    CheckpointFixture streams = extractFixture(2);
+  @CsvSource({
+    "2, default_id, 1",
+    "2, named, 0",
+    "2, each_batch, 1",
+    "2, seeded, 1",
+    "3, default_id, 1",
+    "3, named, 0",
+    "3, each_batch, 1",
+    "3, seeded, 1"
+  })
+  void resumesOnlyOriginalCheckpointOfLaterReleases(int releaseNumber, String sink, int lastEpoch)
+      throws Exception {
+    CheckpointFixture streams = extractFixture(releaseNumber);
     assertThatThrownBy(() -> streams.runStream(sink, "new"))
         .rootCause()
         .hasMessageFindingMatch("set a new writer.id");
@@ -156,9 +166,9 @@ class StoredCheckpointTest extends SparkFixture {
     return extractFixture(1);
   }
 
-  private CheckpointFixture extractFixture(int formatVersion) throws Exception {
+  private CheckpointFixture extractFixture(int releaseNumber) throws Exception {
     FileUtil.unZip(
-        new File("src/test/resources/fixtures/checkpoints-" + formatVersion + ".zip"),
+        new File("src/test/resources/fixtures/checkpoints-" + releaseNumber + ".zip"),
         directory.toFile());
     return new CheckpointFixture(spark, directory);
   }
@@ -185,9 +195,9 @@ class StoredCheckpointTest extends SparkFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void keepsTheWriterIdOfAResumedCheckpoint(int formatVersion) throws Exception {
-    CheckpointFixture streams = extractFixture(formatVersion);
+  @ValueSource(ints = {1, 2, 3})
+  void keepsTheWriterIdOfAResumedCheckpoint(int releaseNumber) throws Exception {
+    CheckpointFixture streams = extractFixture(releaseNumber);
     runSql("INSERT INTO input VALUES (4, 'a')");
     streams.runStream("default_id", "default_id");
     assertThatThrownBy(() -> streams.runStream("default_id", "new"))

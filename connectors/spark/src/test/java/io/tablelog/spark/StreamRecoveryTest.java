@@ -107,12 +107,12 @@ class StreamRecoveryTest extends StreamFixture {
   }
 
   @Test
-  void refusesSameQueryFromNewCheckpointUntilTableIsEmpty() throws Exception {
+  void refusesSameQueryFromNewCheckpointUntilTableIsDropped() throws Exception {
     addFile(1);
     loadFiles(Map.of());
     deleteCheckpoint();
     assertThatThrownBy(() -> loadFiles(Map.of())).hasMessageContaining("from another checkpoint");
-    runSql("TRUNCATE TABLE output");
+    runSql("DROP TABLE output");
     loadFiles(Map.of());
     assertOutput("1", "2");
   }
