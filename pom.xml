@@ -30,6 +30,7 @@
     <module>rows/parquet</module>
     <module>rows/jobs</module>
     <module>rows/planner</module>
+    <module>rows/sequencer</module>
     <module>rows/data</module>
     <module>rows/maintenance</module>
     <module>server/iceberg</module>
@@ -230,6 +231,11 @@
       <dependency>
         <groupId>io.tablelog</groupId>
         <artifactId>tablelog-planner</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tablelog</groupId>
+        <artifactId>tablelog-sequencer</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -26,7 +26,7 @@
     </dependency>
     <dependency>
       <groupId>io.tablelog</groupId>
-      <artifactId>tablelog-planner</artifactId>
+      <artifactId>tablelog-sequencer</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

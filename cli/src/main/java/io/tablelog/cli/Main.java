@@ -15,11 +15,13 @@ import io.tablelog.cli.rows.AppendCommand;
 import io.tablelog.cli.rows.CompactCommand;
 import io.tablelog.cli.rows.DeleteCommand;
 import io.tablelog.cli.rows.ImportCommand;
+import io.tablelog.cli.rows.LookupCommand;
 import io.tablelog.cli.rows.MergeCommand;
 import io.tablelog.cli.rows.OverwriteCommand;
 import io.tablelog.cli.rows.PurgeCommand;
 import io.tablelog.cli.rows.QueryCommand;
 import io.tablelog.cli.rows.UpdateCommand;
+import io.tablelog.cli.rows.UpsertCommand;
 import io.tablelog.cli.server.ServerCommand;
 import io.tablelog.cli.table.AlterCommand;
 import io.tablelog.cli.table.ChangesCommand;
@@ -90,12 +92,14 @@ public final class Main implements Invocation {
           DemoCommand.class,
           CreateCommand.class,
           AppendCommand.class,
+          UpsertCommand.class,
           MergeCommand.class,
           UpdateCommand.class,
           DeleteCommand.class,
           OverwriteCommand.class,
           ImportCommand.class,
           QueryCommand.class,
+          LookupCommand.class,
           TablesCommand.class,
           DescribeCommand.class,
           FilesCommand.class,

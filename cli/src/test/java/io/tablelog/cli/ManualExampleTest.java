@@ -27,6 +27,17 @@ class ManualExampleTest {
   }
 
   @Test
+  void runsShellExampleOfUpsertGuide(@TempDir Path directory) throws Exception {
+    assertThat(
+            runScript(
+                "export TABLELOG_WAREHOUSE=$PWD/warehouse\n"
+                    + Examples.readScript("docs/upserts.md"),
+                directory))
+        .containsPattern("sport\\W+Oslo")
+        .doesNotContain("late", "Rome");
+  }
+
+  @Test
   void runsTableExampleOfReadme(@TempDir Path directory) throws Exception {
     String example =
         Examples.readBlocks("README.md", "sh")

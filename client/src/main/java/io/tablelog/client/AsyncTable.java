@@ -78,6 +78,11 @@ public final class AsyncTable {
                 .thenApply(first -> first.body().getAttemptId() + "-" + session.getIncarnation()));
   }
 
+  /** Returns the version that created this handle's table. */
+  public long getIncarnation() {
+    return session.getIncarnation();
+  }
+
   public TableDefinition getDefinition() {
     return session.getDefinition();
   }

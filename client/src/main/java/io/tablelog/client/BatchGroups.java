@@ -19,6 +19,11 @@ public final class BatchGroups {
     append.cancelAdditions(files);
   }
 
+  /** Waits for a batch's outcome. An interrupt throws {@link CommitOutcomeUnknownException}. */
+  public static <T> T awaitCommit(CompletableFuture<T> outcome) {
+    return Blocking.awaitCommit(outcome);
+  }
+
   /** Like {@link AsyncTransaction#commitGroup}, but it needs no lease of its own. */
   public static CompletableFuture<Committed> commitAppend(
       Append append, List<GroupedBatch> members) {

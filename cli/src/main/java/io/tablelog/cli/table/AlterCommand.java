@@ -14,6 +14,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code alter} subcommand. */
@@ -101,18 +102,38 @@ public final class AlterCommand extends TableCommand {
   @ArgGroup(exclusive = true, multiplicity = "0..*")
   private List<Alteration> alterations = new ArrayList<>();
 
+  @Mixin private final KeyOptions keyOptions = new KeyOptions();
+
+  @Option(
+      names = "--drop-primary-key",
+      order = 22,
+      description = "Remove the key and any sequence column, and keep their values.")
+  private boolean dropsPrimaryKey;
+
+  /** The old key goes first and the new one comes last, so that either's columns can change too. */
+  private List<SchemaChange> listChanges() {
+    List<SchemaChange> changes = new ArrayList<>();
+    List<String> keyColumns = keyOptions.getColumns();
+    if (dropsPrimaryKey || !keyColumns.isEmpty()) {
+      changes.add(SchemaChange.dropPrimaryKey());
+    }
+    alterations.forEach(alteration -> changes.add(alteration.parseChange()));
+    if (!keyColumns.isEmpty()) {
+      changes.add(SchemaChange.setPrimaryKey(keyColumns, keyOptions.getSequenceColumn()));
+    }
+    return changes;
+  }
+
   @Override
   protected void validateArguments() {
     checkArgument(
-        !alterations.isEmpty(),
+        !listChanges().isEmpty(),
         "Pass at least one change, such as --add-column; see 'tablelog alter --help'");
   }
 
   @Override
   void runWithTable(Table table) {
-    Committed commit =
-        table.alterTable(
-            alterations.stream().map(Alteration::parseChange).toArray(SchemaChange[]::new));
+    Committed commit = table.alterTable(listChanges().toArray(SchemaChange[]::new));
     printCommit(
         commit,
         commit,

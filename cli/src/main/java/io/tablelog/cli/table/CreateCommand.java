@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -53,12 +54,18 @@ public final class CreateCommand extends CatalogCommand {
       description = "Succeed, and change nothing, if the table exists.")
   private boolean ifNotExists;
 
+  @Mixin private final KeyOptions keyOptions = new KeyOptions();
+
   @Override
   protected void runWithCatalog(Catalog catalog) {
     TableDefinition definition =
         TableDefinition.createDefinition(
                 Schema.parseText(schemaText), partitionColumns.stream().map(String::strip).toList())
             .withProperties(properties);
+    if (!keyOptions.getColumns().isEmpty()) {
+      definition =
+          definition.withPrimaryKey(keyOptions.getColumns(), keyOptions.getSequenceColumn());
+    }
     try {
       printTable(catalog.createTable(tableName, definition), true);
     } catch (TableExistsException e) {

@@ -10,6 +10,7 @@ import io.tablelog.core.schema.TableDefinition;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -36,6 +37,8 @@ public final class DescribeCommand extends TableCommand {
       long checkpointSequence,
       List<Column> columns,
       List<String> partitionBy,
+      List<String> primaryKey,
+      @Nullable String sequenceColumn,
       Map<String, String> properties) {}
 
   @Mixin private final VersionOptions versionOptions = new VersionOptions();
@@ -65,6 +68,12 @@ public final class DescribeCommand extends TableCommand {
                             field.id(), field.name(), field.type().toString(), field.nullable()))
                 .toList(),
             definition.getPartitionFields().stream().map(Field::name).toList(),
+            definition.getKeyFields().stream().map(Field::name).toList(),
+            definition
+                .findPrimaryKey()
+                .flatMap(key -> key.findSequenceField(definition.getSchema()))
+                .map(Field::name)
+                .orElse(null),
             definition.getProperties());
     if (getOptions().isJson()) {
       getConsole().printJson(result);
@@ -99,6 +108,14 @@ public final class DescribeCommand extends TableCommand {
             + (result.checkpointSequence() == 0
                 ? "no checkpoint"
                 : "the checkpoint covers " + result.checkpointSequence()));
+    if (!result.primaryKey().isEmpty()) {
+      printField(
+          "Key",
+          String.join(", ", result.primaryKey())
+              + (result.sequenceColumn() == null
+                  ? ""
+                  : "; the sequence column is " + result.sequenceColumn()));
+    }
     result.properties().forEach((key, value) -> printField("Property", key + "=" + value));
     getConsole().printLine("");
     printItems(

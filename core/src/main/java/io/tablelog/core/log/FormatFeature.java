@@ -12,6 +12,7 @@ import java.util.List;
  * that uses it, and keeps it. Only a committer that implements it can receive such a request.
  */
 public enum FormatFeature {
+  PRIMARY_KEYS("primary-keys", Scope.WRITER),
   BATCH_GROUPS("batch-groups", Scope.READER);
 
   /** What a process cannot do without the feature. Each scope includes the earlier ones. */
@@ -43,6 +44,7 @@ public enum FormatFeature {
   @SuppressWarnings("UnusedVariable")
   private boolean isUsedBy(Entry entry, TableDefinitionProto definition) {
     return switch (this) {
+      case PRIMARY_KEYS -> definition.hasPrimaryKey();
       case BATCH_GROUPS -> entry.getMembersCount() > 0 || entry.hasPredecessor();
     };
   }

@@ -7,6 +7,7 @@ import java.io.Serializable;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The columns by which upserts and deletes address a table's rows. Appends and statements do not
@@ -31,6 +32,25 @@ public record PrimaryKey(List<Integer> fieldIds, int sequenceFieldId) implements
         Set.copyOf(fieldIds).size() == fieldIds.size(), "A primary key column is repeated");
     checkArgument(
         !fieldIds.contains(sequenceFieldId), "The sequence column cannot be in the primary key");
+  }
+
+  static PrimaryKey resolveNames(
+      Schema schema, List<String> columns, @Nullable String sequenceColumn) {
+    return new PrimaryKey(
+        columns.stream().map(name -> schema.getField(name).id()).toList(),
+        sequenceColumn == null ? 0 : schema.getField(sequenceColumn).id());
+  }
+
+  /** Returns {@code schema} with the key's columns not null. */
+  Schema requireValues(Schema schema) {
+    return new Schema(
+        schema.getFields().stream()
+            .map(
+                field ->
+                    fieldIds.contains(field.id())
+                        ? new Field(field.id(), field.name(), field.type(), false)
+                        : field)
+            .toList());
   }
 
   /** Returns the key's columns, in the order in which they were declared. */

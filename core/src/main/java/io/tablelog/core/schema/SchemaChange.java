@@ -40,6 +40,19 @@ public sealed interface SchemaChange extends Serializable {
     return new SetProperty(key, null);
   }
 
+  /** Declares or replaces the primary key, with no sequence column. */
+  static SchemaChange setPrimaryKey(List<String> columns) {
+    return setPrimaryKey(columns, null);
+  }
+
+  static SchemaChange setPrimaryKey(List<String> columns, @Nullable String sequenceColumn) {
+    return new SetPrimaryKey(List.copyOf(columns), sequenceColumn);
+  }
+
+  static SchemaChange dropPrimaryKey() {
+    return new DropPrimaryKey();
+  }
+
   /** Returns the unquoted names of a path in text form. */
   static List<String> parsePath(String path) {
     return List.copyOf(new SchemaParser(path).parseCompletePath());
@@ -59,6 +72,15 @@ public sealed interface SchemaChange extends Serializable {
 
   /** Removes a "not null" constraint. */
   record MakeNullable(List<String> path) implements SchemaChange {}
+
+  /**
+   * Sets the {@link PrimaryKey}, whose columns must be not null. It does not check for duplicates.
+   */
+  record SetPrimaryKey(List<String> columns, @Nullable String sequenceColumn)
+      implements SchemaChange {}
+
+  /** Removes any primary key and sequence column, and keeps their columns. */
+  record DropPrimaryKey() implements SchemaChange {}
 
   /** Sets a table property, or removes it if {@code value} is null. */
   record SetProperty(String key, @Nullable String value) implements SchemaChange {}

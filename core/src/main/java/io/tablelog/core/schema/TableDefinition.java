@@ -111,6 +111,25 @@ public final class TableDefinition implements Serializable {
     return primaryKey == null ? List.of() : primaryKey.getFields(schema);
   }
 
+  /** Like {@link #withPrimaryKey(List, String)}, with no sequence column. */
+  public TableDefinition withPrimaryKey(List<String> columns) {
+    return withPrimaryKey(columns, null);
+  }
+
+  /**
+   * Returns the definition of a new table with a primary key. As in SQL, the key's columns become
+   * not null. An existing table takes {@link SchemaChange#setPrimaryKey}.
+   */
+  public TableDefinition withPrimaryKey(List<String> columns, @Nullable String sequenceColumn) {
+    PrimaryKey key = PrimaryKey.resolveNames(schema, columns, sequenceColumn);
+    return fromProto(
+            toProto().toBuilder()
+                .clearFields()
+                .addAllFields(FieldCodec.encodeFields(key.requireValues(schema).getFields()))
+                .build())
+        .replacePrimaryKey(key);
+  }
+
   TableDefinition replacePrimaryKey(@Nullable PrimaryKey key) {
     return new TableDefinition(
         schema, partitionFieldIds, lastFieldId, properties, retiredNames, key);
@@ -205,6 +224,13 @@ public final class TableDefinition implements Serializable {
       updated.remove(property.key());
       return new TableDefinition(
           schema, partitionFieldIds, lastFieldId, updated, retiredNames, primaryKey);
+    }
+    if (change instanceof SchemaChange.SetPrimaryKey key) {
+      return replacePrimaryKey(
+          PrimaryKey.resolveNames(schema, key.columns(), key.sequenceColumn()));
+    }
+    if (change instanceof SchemaChange.DropPrimaryKey) {
+      return replacePrimaryKey(null);
     }
     int[] lastId = {lastFieldId};
     Schema newSchema = SchemaEditor.applyChange(schema, change, () -> ++lastId[0]);

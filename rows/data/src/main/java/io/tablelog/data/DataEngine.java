@@ -9,6 +9,7 @@ import io.tablelog.client.Table;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.data.change.ChangeBatchReader;
 import io.tablelog.data.change.RowChanges;
 import io.tablelog.data.engine.Database;
 import io.tablelog.data.engine.Session;
@@ -86,6 +87,28 @@ public final class DataEngine implements AutoCloseable {
    */
   public Job appendRowsWithOwnLease(Table table, RowSource source) {
     return source.trackCommits(new AppendJob(database, table, source, /* sharesLease= */ false));
+  }
+
+  /** Like the other form, with every row an upsert. */
+  public Job upsertRows(Table table, RowSource source) {
+    return upsertRows(table, source, null);
+  }
+
+  /**
+   * Applies the rows, in order, as one {@link io.tablelog.sequencer.ChangeBatch} to a table with a
+   * primary key. Concurrent jobs on one catalog's table commit together.
+   *
+   * @param operationColumn a column of the source whose value "d" makes a row a delete, or null
+   */
+  public Job upsertRows(Table table, RowSource source, @Nullable String operationColumn) {
+    return ChangeBatchReader.createJob(database, table, source, operationColumn, null);
+  }
+
+  /** Like {@link #upsertRows}, for a process that upserts once and exits. */
+  public Job upsertRowsWithOwnSequencer(
+      Table table, RowSource source, @Nullable String operationColumn) {
+    return ChangeBatchReader.createJob(
+        database, table, source, operationColumn, database.getWriterOptions());
   }
 
   /**

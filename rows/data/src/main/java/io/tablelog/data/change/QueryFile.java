@@ -2,6 +2,7 @@ package io.tablelog.data.change;
 
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
+import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
 import io.tablelog.data.file.DataFileWriter;
 import io.tablelog.parquet.read.TableReader;
@@ -13,7 +14,16 @@ import java.util.List;
 record QueryFile(Path path, TargetFile file) {
   /** Runs {@code query}, whose columns have the names and the types of {@code fields}. */
   static QueryFile writeFile(LocalStatement statement, String query, List<Field> fields) {
-    Path path = statement.session.createDirectory().resolve("rows.parquet");
+    return writeFile(
+        statement.session,
+        new TableReader(statement.definition, statement.getTableStore(), statement.getFileStores()),
+        query,
+        fields);
+  }
+
+  static QueryFile writeFile(
+      Session session, TableReader reader, String query, List<Field> fields) {
+    Path path = session.createDirectory().resolve("rows.parquet");
     String copy =
         "COPY (%s) TO %s (FORMAT parquet, COMPRESSION uncompressed, DICTIONARY_SIZE_LIMIT 0, RETURN_STATS, FIELD_IDS {%s}, %s)"
             .formatted(
@@ -22,8 +32,7 @@ record QueryFile(Path path, TargetFile file) {
                 DataFileWriter.formatFieldIds(fields),
                 DataFileWriter.PAGE_SIZE_OPTIONS);
     DataFile file =
-        statement
-            .session
+        session
             .queryRows(
                 copy,
                 row ->
@@ -33,8 +42,6 @@ record QueryFile(Path path, TargetFile file) {
                         .setByteCount(row.getLong("file_size_bytes"))
                         .build())
             .get(0);
-    TableReader reader =
-        new TableReader(statement.definition, statement.getTableStore(), statement.getFileStores());
     return new QueryFile(path, TargetFile.openFile(reader, file));
   }
 

@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,8 +45,8 @@ record CsvInput(Path path, Schema schema, InputOptions options) implements Input
   }
 
   @Override
-  public Columns readRows(
-      int threadCount, boolean allowsOmissions, Consumer<@Nullable Object[]> sink) {
+  public Columns readRowsWithColumns(
+      int threadCount, boolean allowsOmissions, BiConsumer<@Nullable Object[], int[]> sink) {
     return TextFiles.readText(
         path, options.encoding(), text -> readRecords(text, threadCount, allowsOmissions, sink));
   }
@@ -55,7 +55,7 @@ record CsvInput(Path path, Schema schema, InputOptions options) implements Input
       BufferedReader text,
       int threadCount,
       boolean allowsOmissions,
-      Consumer<@Nullable Object[]> sink)
+      BiConsumer<@Nullable Object[], int[]> sink)
       throws IOException {
     FieldIndex columns = new FieldIndex(schema.getFields());
     CsvHeader header = CsvHeader.readHeader(text, name -> columns.findIndex(name) != null, options);
@@ -92,7 +92,7 @@ record CsvInput(Path path, Schema schema, InputOptions options) implements Input
               converter.convertRow(row, indexes);
               return row;
             })
-        .transferRows(threadCount, sink);
+        .transferRows(threadCount, row -> sink.accept(row, indexes));
     quotes.checkRecords();
     if (skippedRowCount.get() > 0) {
       LOG.warn(

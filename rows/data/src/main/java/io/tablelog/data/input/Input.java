@@ -5,6 +5,7 @@ import io.tablelog.core.schema.Schema;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,15 @@ public sealed interface Input {
      *     null
      * @throws IllegalArgumentException with the name, row and column of the first invalid value
      */
-    Columns readRows(int threadCount, boolean allowsOmissions, Consumer<@Nullable Object[]> sink);
+    default Columns readRows(
+        int threadCount, boolean allowsOmissions, Consumer<@Nullable Object[]> sink) {
+      return readRowsWithColumns(
+          threadCount, allowsOmissions, (row, namedIndexes) -> sink.accept(row));
+    }
+
+    /** Like {@link #readRows}, but also passes the indexes of the columns that each row names. */
+    Columns readRowsWithColumns(
+        int threadCount, boolean allowsOmissions, BiConsumer<@Nullable Object[], int[]> sink);
   }
 
   /**

@@ -11,7 +11,7 @@ import io.tablelog.parquet.format.ValueRules;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Rows of Java objects. They are converted on the calling thread, because it may reuse them. */
@@ -25,8 +25,8 @@ record JavaInput(String name, Schema schema, List<String> columnNames, Iterable<
   }
 
   @Override
-  public Columns readRows(
-      int threadCount, boolean allowsOmissions, Consumer<@Nullable Object[]> sink) {
+  public Columns readRowsWithColumns(
+      int threadCount, boolean allowsOmissions, BiConsumer<@Nullable Object[], int[]> sink) {
     try {
       FieldIndex columns = new FieldIndex(schema.getFields());
       int[] indexes = columns.getIndexes(columnNames);
@@ -47,7 +47,7 @@ record JavaInput(String name, Schema schema, List<String> columnNames, Iterable<
         } catch (InvalidValueException e) {
           throw e.addLocation("row " + rowNumber);
         }
-        sink.accept(values);
+        sink.accept(values, indexes);
       }
       return present.withMembers(converter.getMemberUsage());
     } catch (IllegalArgumentException e) {

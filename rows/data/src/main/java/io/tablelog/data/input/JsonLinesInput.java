@@ -13,7 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +36,8 @@ record JsonLinesInput(Path path, Schema schema, InputOptions options) implements
   }
 
   @Override
-  public Columns readRows(
-      int threadCount, boolean allowsOmissions, Consumer<@Nullable Object[]> sink) {
+  public Columns readRowsWithColumns(
+      int threadCount, boolean allowsOmissions, BiConsumer<@Nullable Object[], int[]> sink) {
     return TextFiles.readText(
         path, options.encoding(), text -> readObjects(text, threadCount, allowsOmissions, sink));
   }
@@ -46,7 +46,7 @@ record JsonLinesInput(Path path, Schema schema, InputOptions options) implements
       BufferedReader text,
       int threadCount,
       boolean allowsOmissions,
-      Consumer<@Nullable Object[]> sink) {
+      BiConsumer<@Nullable Object[], int[]> sink) {
     FieldIndex columns = new FieldIndex(schema.getFields());
     RowConverter converter = new RowConverter(schema, allowsOmissions, new JsonValues(options));
     Iterator<Line> lines =
@@ -63,7 +63,7 @@ record JsonLinesInput(Path path, Schema schema, InputOptions options) implements
                   for (int index : row.presentIndexes()) {
                     valueCounts[index]++;
                   }
-                  sink.accept(row.values());
+                  sink.accept(row.values(), row.presentIndexes());
                 });
     checkArgument(rowCount > 0, "the file is empty, as after a failed export; omit it");
     return new Columns(

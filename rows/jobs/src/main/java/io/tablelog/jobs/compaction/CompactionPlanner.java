@@ -3,6 +3,7 @@ package io.tablelog.jobs.compaction;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.jobs.FileGroups;
 import java.time.Duration;
 import java.time.Instant;
@@ -58,16 +59,18 @@ record CompactionPlanner(
         (file, deadline) -> purgeTimes.put(file, purgeSchedule.computeDueTime(file, deadline)));
     Set<DataFile> dueFiles = Maps.filterValues(purgeTimes, this::isPurgeDue).keySet();
     Instant idleTime = lastWriteTime.plus(idleTimeout);
+    // A copy drops delete markers, so only a purge may take their files.
+    Set<DataFile> rowFiles = Sets.filter(remaining, file -> !MarkerFiles.isMarkerFile(file));
     // A group is abandoned if statements replace enough of its files, so maintenance keeps those
     // whose purge is due apart from the others.
     List<FileGroup> compactions =
         switch (options.scope()) {
           case DUE ->
               planCompactions(
-                  Sets.filter(remaining, file -> !dueFiles.contains(file)), !idleTime.isAfter(now));
-          case SMALL_FILES -> planCompactions(remaining, true);
+                  Sets.filter(rowFiles, file -> !dueFiles.contains(file)), !idleTime.isAfter(now));
+          case SMALL_FILES -> planCompactions(rowFiles, true);
           case DUE_PURGES, DELETED_ROWS -> List.of();
-          case ALL -> createGroups(packFiles(remaining));
+          case ALL -> createGroups(packFiles(rowFiles));
         };
     compactions.forEach(group -> group.files().forEach(remaining::remove));
     List<FileGroup> purges =
@@ -195,7 +198,7 @@ record CompactionPlanner(
   }
 
   private boolean isSmall(DataFile file) {
-    return file.getByteCount() <= options.targetByteCount() / 2;
+    return file.getByteCount() <= options.targetByteCount() / 2 && !MarkerFiles.isMarkerFile(file);
   }
 
   /**

@@ -27,6 +27,10 @@ public final class FileStores implements AutoCloseable {
     this.stores = new ExternalStores(environment);
   }
 
+  public Map<String, String> getEnvironment() {
+    return environment;
+  }
+
   /** Resolves the path of a {@link DataFile} of the table whose root is {@code tableStore}. */
   public StoredFile resolvePath(ObjectStore tableStore, String path) {
     return ExternalStores.isAbsolute(path)

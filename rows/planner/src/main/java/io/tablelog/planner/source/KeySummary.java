@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Summarizes the values of one key column as a predicate of bounded size: the values themselves
  * while they are few, and otherwise ranges that leave out the widest gaps.
  */
-final class KeySummary implements Serializable {
+public final class KeySummary implements Serializable {
   private static final long serialVersionUID = 1;
   private static final int MAX_VALUE_COUNT = 2048;
   private static final int MAX_PARTITION_VALUE_COUNT = 16_384;
@@ -42,12 +42,12 @@ final class KeySummary implements Serializable {
 
   private record ValueRange(Value lower, Value upper) implements Serializable {}
 
-  KeySummary(Field field, boolean partitionColumn) {
+  public KeySummary(Field field, boolean partitionColumn) {
     this.field = field;
     this.maxValueCount = partitionColumn ? MAX_PARTITION_VALUE_COUNT : MAX_VALUE_COUNT;
   }
 
-  void addValue(@Nullable Value value) {
+  public void addValue(@Nullable Value value) {
     if (value == null) {
       hasNull = true;
     } else if (!ranges.isEmpty()) {
@@ -97,7 +97,7 @@ final class KeySummary implements Serializable {
   }
 
   /** Returns a predicate that matches every value that was added. */
-  Predicate toPredicate() {
+  public Predicate toPredicate() {
     mergeRanges();
     List<Predicate> alternatives = new ArrayList<>();
     ranges.forEach(range -> alternatives.add(coverRange(range)));

@@ -3,6 +3,7 @@ package io.tablelog.planner.task;
 import io.tablelog.client.FileAllocator;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.copy.FileCopier;
 import io.tablelog.parquet.read.TableReader;
@@ -56,7 +57,10 @@ public record StatementPlan(
 
   /** Returns whether the statistics of {@code file} show that it can be removed unread. */
   public boolean deletesAllRows(DataFile file) {
-    return deletesSelectedRows && certainlySelected.mustMatch(file) && !matchable.mayMatch(file);
+    return deletesSelectedRows
+        && certainlySelected.mustMatch(file)
+        && !matchable.mayMatch(file)
+        && !MarkerFiles.isMarkerFile(file);
   }
 
   /** Returns the plan of a round that runs in a hold. */

@@ -1,0 +1,176 @@
+package io.tablelog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.PreviousBatch;
+import io.tablelog.client.Table;
+import io.tablelog.sequencer.ChangeBatch;
+import io.tablelog.sequencer.KeyedTable;
+import io.tablelog.server.ServerSettings;
+import io.tablelog.server.TableServer;
+import io.tablelog.testing.Examples;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UpsertCommandTest {
+  @TempDir Path directory;
+  private CommandRunner runner;
+
+  @BeforeEach
+  void createTable() {
+    runner =
+        new CommandRunner(Map.of("TABLELOG_WAREHOUSE", directory.resolve("warehouse").toString()));
+    runner.runText(
+        "create",
+        "tags",
+        "--schema",
+        "id bigint, tag string not null, note string, place struct<x int, y int>",
+        "--partition-by",
+        "tag",
+        "--primary-key",
+        "id");
+  }
+
+  @Test
+  void appliesFilesInOrderExactlyOnce() throws IOException {
+    String[] command = {
+      "upsert",
+      "tags",
+      writeFile("first.csv", "op,id,tag,note\nc,1,a,kept\n,2,a,erased\nu,3,a,\nc,4,a,\nD,4,,\n"),
+      writeFile(
+          "second.jsonl",
+          """
+          {"op": "u", "id": 1, "tag": "b", "place": {"x": 1, "y": null}}
+          {"op": "u", "id": 2, "note": null}
+          {"op": "d", "id": 3}
+          """),
+      "--operation-column=op",
+      "--writer-id=w",
+      "--batch=1"
+    };
+
+    assertThat(runner.runJson(command).get("duplicate").asBoolean()).isFalse();
+    assertThat(runner.runJson(command).get("duplicate").asBoolean()).isTrue();
+
+    assertThat(runner.runJson("lookup", "tags", "--key", "id=1").toString())
+        .isEqualTo("[{\"id\":1,\"tag\":\"b\",\"note\":\"kept\",\"place\":{\"x\":1,\"y\":null}}]");
+    assertThat(runner.runJson("query", "SELECT id, note FROM tags WHERE id > 1").toString())
+        .isEqualTo("[{\"id\":2,\"note\":null}]");
+    assertThat(runner.runJson("lookup", "tags", "--key", "id=1", "--key", "tag=a")).isEmpty();
+    assertThat(runner.runJson("lookup", "tags", "--key", "id=1", "--version", "1")).isEmpty();
+  }
+
+  @Test
+  void keepsOrderOfLargeParquetFile() throws SQLException {
+    String file =
+        writeParquet("SELECT (range % 1000)::INT AS id, range::VARCHAR AS tag FROM range(400000)");
+
+    runner.runText("upsert", "tags", file, "--no-batch-id");
+
+    assertThat(
+            runner
+                .runJson("query", "SELECT count(*) AS n, min(tag::INT) AS first FROM tags")
+                .toString())
+        .isEqualTo("[{\"n\":1000,\"first\":399000}]");
+  }
+
+  @Test
+  void refusesInvalidInputWithoutCommitting() throws Exception {
+    Map.of(
+            writeFile("key.csv", "op,id,tag\nu,1,a\nu,,a\n"),
+                "key.csv: row 2: Every change needs a value",
+            writeFile("null.csv", "op,id,tag\nu,1,\n"), "Column 'tag' cannot be null",
+            writeFile("insert.csv", "op,id\nu,1\n"), "required column 'tag' is missing",
+            writeFile("code.csv", "op,id,tag\nremove,1,a\n"), "the operation 'remove'",
+            writeFile("absent.csv", "id,tag\n1,a\n"), "operation column 'op' is missing",
+            writeFile(
+                    "struct.jsonl",
+                    "{\"op\": \"u\", \"id\": 1, \"tag\": \"a\", \"place\": {\"x\": 1}}"),
+                "omits the struct member 'y'",
+            writeParquet("SELECT 1 AS id FROM range(5000001)"), "limited to 5000000 changes")
+        .forEach(
+            (file, message) ->
+                assertThat(
+                        runner.runFailure(
+                            2, "upsert", "tags", file, "--operation-column=op", "--no-batch-id"))
+                    .contains(message));
+
+    assertThat(runner.runFailure(2, "lookup", "tags", "--key", "id=x")).contains("bigint");
+    assertThat(runner.runJson("describe", "tags").get("version").asLong()).isOne();
+  }
+
+  @Test
+  void addsReplacesAndDropsKey() throws IOException {
+    String rows = writeFile("rows.csv", "id,seen\n1,1\n1,2\n");
+    runner.runText("create", "t", "--schema", "id int not null, seen int");
+    runner.runText("append", "t", rows, "--no-batch-id");
+    assertThat(runner.runFailure(2, "upsert", "t", rows, "--no-batch-id"))
+        .contains("no primary key");
+    assertThat(runner.runFailure(2, "alter", "t", "--sequence-column", "seen"))
+        .contains("requires --primary-key");
+
+    runner.runText("alter", "t", "--primary-key", "id", "--sequence-column", "seen");
+    runner.runText("upsert", "t", rows, "--no-batch-id");
+
+    assertThat(runner.runJson("lookup", "t", "--key", "id=1").toString())
+        .isEqualTo("[{\"id\":1,\"seen\":2}]");
+    assertThat(runner.runText("describe", "t")).contains("id; the sequence column is seen");
+    assertThat(runner.runFailure(2, "alter", "t", "--drop-column", "seen"))
+        .contains("sequence column cannot be dropped");
+    runner.runText("alter", "t", "--drop-column", "seen", "--drop-primary-key");
+    assertThat(runner.runJson("describe", "t").path("primaryKey")).isEmpty();
+  }
+
+  @Test
+  void runsJavaExampleOfManualThroughServer() throws IOException {
+    String warehouse = directory.resolve("warehouse").toString();
+    try (TableServer server =
+            TableServer.startServer(ServerSettings.builder(warehouse).setWarmsUp(false).build());
+        Catalog catalog =
+            Catalog.builder()
+                .setWarehouse(warehouse)
+                .setServers(List.of(server.getAddress()))
+                .setDirectFallback(false)
+                .build()) {
+      Table table = catalog.loadTable("tags");
+      KeyedTable tags = KeyedTable.of(table);
+      ChangeBatch changes =
+          ChangeBatch.builder(table.getDefinition())
+              .addUpsert(Map.of("id", 1, "tag", "sport"))
+              .addDelete(Map.of("id", 2))
+              .build();
+      tags.commitBatch(changes, BatchId.of("tagger", 0), PreviousBatch.NONE);
+      List<Map<String, Object>> rows = tags.lookUpRows(Map.of("id", 1));
+
+      assertThat(rows).map(row -> row.get("tag")).containsExactly("sport");
+    }
+    assertThat(Files.readString(Path.of("src/test/java/io/tablelog/cli/UpsertCommandTest.java")))
+        .containsIgnoringWhitespaces(
+            Iterables.getOnlyElement(Examples.readBlocks("docs/upserts.md", "java")));
+  }
+
+  private String writeFile(String name, String text) throws IOException {
+    return Files.writeString(directory.resolve(name), text).toString();
+  }
+
+  private String writeParquet(String query) throws SQLException {
+    String path = directory.resolve("rows.parquet").toString();
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        var statement = connection.createStatement()) {
+      statement.execute("COPY (%s) TO '%s'".formatted(query, path));
+    }
+    return path;
+  }
+}

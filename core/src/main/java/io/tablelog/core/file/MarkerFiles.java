@@ -1,0 +1,41 @@
+package io.tablelog.core.file;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.tablelog.core.schema.PrimaryKey;
+
+/**
+ * Names and recognizes marker files. A <em>delete marker</em> records the key and the sequence
+ * value of a delete, so that an older upsert cannot revive the row. Markers are the rows of a data
+ * file whose vector deletes all of them: readers see none, and a restore and erasure treat them as
+ * any deleted row. The file's name has a hash of the field ids of the key and the sequence column.
+ */
+public final class MarkerFiles {
+  private static final String INFIX = ".markers-";
+  private static final String EXTENSION = ".parquet";
+
+  private MarkerFiles() {}
+
+  /** Returns the path for markers of {@code key}, given an allocated path of a data file. */
+  public static String derivePath(String dataPath, PrimaryKey key) {
+    return dataPath.substring(0, dataPath.lastIndexOf(EXTENSION)) + createSuffix(key);
+  }
+
+  /** Returns whether {@code file} must stay until its purge is due, although it has no live row. */
+  public static boolean isMarkerFile(DataFile file) {
+    return file.getLiveRowCount() == 0
+        && file.getDeletedRowCount() > 0
+        && file.getPhysicalPath().contains(INFIX);
+  }
+
+  /** Returns false for the markers of another key or sequence column, which have no effect. */
+  public static boolean holdsMarkersOf(DataFile file, PrimaryKey key) {
+    return isMarkerFile(file) && file.getPhysicalPath().endsWith(createSuffix(key));
+  }
+
+  private static String createSuffix(PrimaryKey key) {
+    Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+    key.fieldIds().stream().sorted().forEach(hasher::putInt);
+    return INFIX + hasher.putInt(key.sequenceFieldId()).hash() + EXTENSION;
+  }
+}

@@ -1,0 +1,84 @@
+package io.tablelog.data;
+
+import io.tablelog.core.schema.PrimaryKey;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+
+/** The rules of change batches, applied one change at a time. Values are texts, by field id. */
+final class KeyedModel {
+  /** {@code rowId} is null until the table has assigned it. {@code values} omits nulls. */
+  record Row(Long rowId, Map<Integer, String> values) {}
+
+  /** {@code values} has the columns that the change names. */
+  record KeyChange(boolean isDelete, Map<Integer, String> values) {}
+
+  private record MarkerKey(PrimaryKey key, List<String> values) {}
+
+  private final List<Row> rows = new ArrayList<>();
+  private final Map<MarkerKey, Long> markers = new HashMap<>();
+
+  KeyedModel copyModel() {
+    KeyedModel copy = new KeyedModel();
+    copy.rows.addAll(rows);
+    copy.markers.putAll(markers);
+    return copy;
+  }
+
+  List<Row> getRows() {
+    return rows;
+  }
+
+  void setRows(List<Row> value) {
+    rows.clear();
+    rows.addAll(value);
+  }
+
+  void clearMarkers() {
+    markers.clear();
+  }
+
+  /** Returns false if a change inserts a row without the column {@code requiredFieldId}. */
+  boolean applyChanges(PrimaryKey key, List<KeyChange> changes, int requiredFieldId) {
+    Function<Map<Integer, String>, List<String>> getKey =
+        values -> key.fieldIds().stream().map(values::get).toList();
+    ToLongFunction<Map<Integer, String>> getSequence =
+        values -> Long.parseLong(values.getOrDefault(key.sequenceFieldId(), "-1"));
+    for (KeyChange change : changes) {
+      MarkerKey markerKey = new MarkerKey(key, getKey.apply(change.values()));
+      long sequence = getSequence.applyAsLong(change.values());
+      List<Row> matches =
+          rows.stream()
+              .filter(row -> getKey.apply(row.values()).equals(markerKey.values()))
+              .toList();
+      Row old =
+          matches.stream()
+              .max(
+                  Comparator.<Row>comparingLong(row -> getSequence.applyAsLong(row.values()))
+                      .thenComparing(Row::rowId))
+              .orElse(new Row(null, Map.of()));
+      if (sequence < getSequence.applyAsLong(old.values())
+          || sequence < markers.getOrDefault(markerKey, -1L)) {
+        continue;
+      }
+      rows.removeAll(matches);
+      if (change.isDelete()) {
+        markers.put(markerKey, sequence);
+        continue;
+      }
+      Map<Integer, String> values = new HashMap<>(old.values());
+      values.putAll(change.values());
+      values.values().removeIf(Objects::isNull);
+      if (!values.containsKey(requiredFieldId)) {
+        return false;
+      }
+      rows.add(new Row(old.rowId(), values));
+    }
+    return true;
+  }
+}

@@ -1,0 +1,138 @@
+package io.tablelog.sequencer;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.primitives.ImmutableIntArray;
+import com.google.common.primitives.Ints;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.parquet.batch.RowBatch;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the changes of one {@link ChangeBatch}. Not thread-safe. An invalid change throws {@link
+ * IllegalArgumentException}, and is not added.
+ *
+ * <p>A row is a map by column name. A scalar is null or an object that {@link Value#of} accepts, a
+ * list is a {@code Collection}, a map is a {@code Map}, and a struct is a {@code Map} by member
+ * name.
+ */
+public final class ChangeBatchBuilder {
+  private final TableDefinition definition;
+  private final List<Field> tableColumns;
+  private final RowBatch rows;
+  private final int addressColumnCount;
+
+  /** For each column of {@link #rows}, its index in the table. */
+  private final int[] tableIndexes;
+
+  private final Map<BitSet, Integer> operationsByTableColumns = new HashMap<>();
+  private final List<BitSet> columnSets = new ArrayList<>();
+  private final ImmutableIntArray.Builder operations = ImmutableIntArray.builder();
+  private boolean isBuilt;
+
+  ChangeBatchBuilder(TableDefinition definition) {
+    this.definition = definition;
+    this.tableColumns = definition.getSchema().getFields();
+    this.rows = new RowBatch(ChangeBatch.listColumns(definition));
+    this.addressColumnCount = ChangeBatch.listAddressColumns(definition).size();
+    this.tableIndexes = rows.getFields().stream().mapToInt(tableColumns::indexOf).toArray();
+  }
+
+  /**
+   * Sets the columns that {@code row} names, which include the key and any sequence column. The
+   * others keep their values, or are null in a new row. A struct is replaced as a whole.
+   */
+  @CanIgnoreReturnValue
+  public ChangeBatchBuilder addUpsert(Map<String, ?> row) {
+    BitSet namedColumns = new BitSet();
+    return addUpsert(JavaValues.convertRow(tableColumns, row, namedColumns), namedColumns);
+  }
+
+  /** Deletes the key of {@code row}, which needs only the key and any sequence column. */
+  @CanIgnoreReturnValue
+  public ChangeBatchBuilder addDelete(Map<String, ?> row) {
+    return addDelete(JavaValues.convertRow(tableColumns, row, new BitSet()));
+  }
+
+  /**
+   * The form of {@link #addUpsert(Map)} for connectors.
+   *
+   * @param row for each column of the table, an object as {@link ColumnVector} describes it
+   * @param namedColumns the indexes of the columns to set
+   */
+  @CanIgnoreReturnValue
+  public ChangeBatchBuilder addUpsert(@Nullable Object[] row, BitSet namedColumns) {
+    appendRow(row, namedColumns::get);
+    Integer operation = operationsByTableColumns.get(namedColumns);
+    if (operation == null) {
+      operation = columnSets.size();
+      operationsByTableColumns.put((BitSet) namedColumns.clone(), operation);
+      BitSet columns = new BitSet();
+      for (int column = 0; column < tableIndexes.length; column++) {
+        columns.set(column, namedColumns.get(tableIndexes[column]));
+      }
+      columnSets.add(columns);
+    }
+    operations.add(operation);
+    return this;
+  }
+
+  /**
+   * The form of {@link #addDelete(Map)} for connectors, with a value for each column of the table.
+   */
+  @CanIgnoreReturnValue
+  public ChangeBatchBuilder addDelete(@Nullable Object[] row) {
+    appendRow(row, Ints.asList(tableIndexes).subList(0, addressColumnCount)::contains);
+    operations.add(ChangeBatch.DELETE);
+    return this;
+  }
+
+  /** Returns the batch. The builder cannot be used again. */
+  public ChangeBatch build() {
+    checkUsable();
+    ChangeBatch.checkSize(rows.getRowCount(), rows.getByteCount());
+    isBuilt = true;
+    return new ChangeBatch(definition, rows, columnSets, operations.build());
+  }
+
+  private void appendRow(@Nullable Object[] row, IntPredicate isNamed) {
+    checkUsable();
+    checkArgument(
+        row.length == tableIndexes.length,
+        "A row has %s values, expected %s",
+        row.length,
+        tableIndexes.length);
+    ChangeBatch.checkSize(rows.getRowCount() + 1L, rows.getByteCount());
+    @Nullable Object[] values = new Object[row.length];
+    for (int column = 0; column < values.length; column++) {
+      Field field = rows.getFields().get(column);
+      boolean hasValue = isNamed.test(tableIndexes[column]);
+      values[column] = hasValue ? row[tableIndexes[column]] : null;
+      if (values[column] == null) {
+        checkArgument(
+            column >= addressColumnCount,
+            "Every change needs a value for the key or sequence column '%s'",
+            field.name());
+        checkArgument(field.nullable() || !hasValue, "Column '%s' cannot be null", field.name());
+      }
+    }
+    rows.appendRow(values);
+  }
+
+  private void checkUsable() {
+    checkState(!isBuilt, "The change batch has been built");
+    // An object of the wrong class leaves a part of its row in the columns.
+    checkState(
+        rows.getColumn(0).getSize() == rows.getRowCount(),
+        "An earlier row had a value of the wrong class");
+  }
+}

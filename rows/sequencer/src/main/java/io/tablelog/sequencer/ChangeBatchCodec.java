@@ -1,0 +1,158 @@
+package io.tablelog.sequencer;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.TableDefinitionProto;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.parquet.batch.RowBatch;
+import io.tablelog.parquet.read.DataFileReader;
+import io.tablelog.parquet.read.TableReader;
+import io.tablelog.parquet.store.DamagedObjectException;
+import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.store.ScratchDirectory;
+import io.tablelog.parquet.store.Transfers;
+import io.tablelog.parquet.write.FileEncoder;
+import io.tablelog.parquet.write.FileSchema;
+import io.tablelog.parquet.write.WriterOptions;
+import io.tablelog.storage.MemoryObjectStore;
+import io.tablelog.storage.ObjectStore;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes a change batch as: a version byte; the table's definition; the number of column sets, and
+ * the field ids of each; the number of changes; and a Parquet file with one row for each change,
+ * whose last column is the index of its column set, or -1 for a delete. Numbers are varints, and a
+ * length precedes each list and byte string.
+ */
+final class ChangeBatchCodec {
+  private static final int VERSION = 1;
+  private static final int OPERATION_FIELD_ID = 2147483000;
+
+  private ChangeBatchCodec() {}
+
+  static byte[] encodeBatch(ChangeBatch batch) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+    try {
+      output.writeUInt32NoTag(VERSION);
+      output.writeMessageNoTag(batch.getDefinition().toProto());
+      output.writeUInt32NoTag(batch.getColumnSets().size());
+      for (BitSet columns : batch.getColumnSets()) {
+        output.writeUInt32NoTag(columns.cardinality());
+        for (int column : columns.stream().toArray()) {
+          output.writeUInt32NoTag(batch.getRows().getFields().get(column).id());
+        }
+      }
+      output.writeUInt32NoTag(batch.getChangeCount());
+      output.writeByteArrayNoTag(encodeRows(batch));
+      output.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot write a temporary file for a change batch: " + e, e);
+    }
+    return bytes.toByteArray();
+  }
+
+  /** Decodes a batch with the columns of {@code target}, or with its own if that is null. */
+  static ChangeBatch decodeBatch(byte[] bytes, @Nullable TableDefinition target) {
+    CodedInputStream input = CodedInputStream.newInstance(bytes);
+    try {
+      int version = input.readUInt32();
+      checkArgument(
+          version == VERSION, "The change batch has version=%s, expected %s", version, VERSION);
+      TableDefinition original =
+          TableDefinition.fromProto(TableDefinitionProto.parseFrom(input.readBytes()));
+      TableDefinition definition = target == null ? original : target;
+      List<Integer> fieldIds = definition.getSchema().getFields().stream().map(Field::id).toList();
+      List<BitSet> columnSets = new ArrayList<>();
+      for (int setCount = input.readUInt32(); columnSets.size() < setCount; ) {
+        BitSet columns = new BitSet();
+        for (int remainingCount = input.readUInt32(); remainingCount > 0; remainingCount--) {
+          columns.set(fieldIds.indexOf(input.readUInt32()));
+        }
+        columnSets.add(columns);
+      }
+      int changeCount = input.readUInt32();
+      ChangeBatch.checkSize(changeCount, 0);
+      ChangeBatchBuilder builder = ChangeBatch.builder(definition);
+      openRows(definition, changeCount, input.readByteArray())
+          .readRows(
+              (row, position) -> {
+                checkArgument(row[fieldIds.size()] != null, "Change %s has no operation", position);
+                int operation = (Integer) requireNonNull(row[fieldIds.size()]);
+                @Nullable Object[] values = Arrays.copyOf(row, fieldIds.size());
+                if (operation == ChangeBatch.DELETE) {
+                  builder.addDelete(values);
+                } else {
+                  builder.addUpsert(values, columnSets.get(operation));
+                }
+              });
+      return builder.build();
+    } catch (IOException | DamagedObjectException | IndexOutOfBoundsException e) {
+      throw new IllegalArgumentException("The change batch is malformed: " + e.getMessage(), e);
+    }
+  }
+
+  private static byte[] encodeRows(ChangeBatch batch) throws IOException {
+    RowBatch values = batch.getRows();
+    int operationColumn = values.getFields().size();
+    RowBatch rows = new RowBatch(listStoredColumns(values.getFields()));
+    try (ScratchDirectory scratch =
+        new ScratchDirectory(WriterOptions.DEFAULT.temporaryDirectory())) {
+      FileEncoder encoder = new FileEncoder(new FileSchema(rows.getFields()), scratch::getPath);
+      for (int start = 0; start < values.getRowCount(); start += RowBatch.TARGET_ROW_COUNT) {
+        int end = Math.min(values.getRowCount(), start + RowBatch.TARGET_ROW_COUNT);
+        for (int column = 0; column < operationColumn; column++) {
+          rows.getColumn(column).appendRange(values.getColumn(column), start, end);
+        }
+        for (int index = start; index < end; index++) {
+          rows.getColumn(operationColumn).appendObject(batch.getOperation(index));
+        }
+        rows.finishRows(end - start);
+        encoder.writeBatch(rows);
+        rows.clearRows();
+      }
+      return encoder.finishBytes();
+    }
+  }
+
+  private static DataFileReader openRows(TableDefinition definition, int rowCount, byte[] content) {
+    List<Field> columns = listStoredColumns(definition.getSchema().getFields());
+    DataFile file =
+        DataFile.builder()
+            .setPath("changes")
+            .setByteCount(content.length)
+            .setRowCount(rowCount)
+            .build();
+    ObjectStore memory = new MemoryObjectStore(InstantSource.system());
+    Transfers.awaitResult(memory.putObject(file.getPath(), content));
+    return Transfers.awaitResult(
+        new TableReader(definition, memory, new FileStores(Map.of())).openFile(file, columns));
+  }
+
+  /**
+   * Readers match by field id, so generated names avoid a collision with the operation's column.
+   */
+  private static List<Field> listStoredColumns(List<Field> columns) {
+    return Stream.concat(
+            columns.stream()
+                .map(field -> new Field(field.id(), "c" + field.id(), field.type(), true)),
+            Stream.of(new Field(OPERATION_FIELD_ID, "operation", PrimitiveType.INT, true)))
+        .toList();
+  }
+}

@@ -1,0 +1,142 @@
+package io.tablelog.sequencer;
+
+import com.google.common.collect.ImmutableSortedMap;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.MarkerFiles;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.parquet.batch.LongVector;
+import io.tablelog.parquet.batch.RowBatch;
+import io.tablelog.sequencer.index.KeySet;
+import io.tablelog.sequencer.index.StoredRow;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.SortedMap;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Applies the batches of a group, in order, to the stored rows of their keys. Does no I/O. */
+final class GroupChanges {
+  private final TableDefinition definition;
+  private final List<ChangeBatch> batches;
+  private final KeySet keys;
+
+  /** By batch and change, the number of its key. */
+  private final int[][] keyNumbers;
+
+  private final BitSet requiredColumns = new BitSet();
+  private final boolean hasSequenceColumn;
+  private final KeyState[] states;
+  private List<StoredRow> liveRows = List.of();
+
+  /** Each of {@code batches} has the columns of {@code definition}. */
+  GroupChanges(TableDefinition definition, List<ChangeBatch> batches) {
+    this.definition = definition;
+    this.batches = batches;
+    keys = new KeySet(definition.getKeyFields());
+    keyNumbers = new int[batches.size()][];
+    for (int index = 0; index < keyNumbers.length; index++) {
+      RowBatch rows = batches.get(index).getRows();
+      keyNumbers[index] = new int[rows.getRowCount()];
+      Arrays.setAll(keyNumbers[index], rowIndex -> keys.addKey(rows, rowIndex));
+    }
+    List<Field> columns = ChangeBatch.listColumns(definition);
+    for (int column = 0; column < columns.size(); column++) {
+      requiredColumns.set(column, !columns.get(column).nullable());
+    }
+    hasSequenceColumn = definition.findPrimaryKey().orElseThrow().sequenceFieldId() != 0;
+    states = new KeyState[keys.getKeyCount()];
+  }
+
+  TableDefinition getDefinition() {
+    return definition;
+  }
+
+  KeySet getKeys() {
+    return keys;
+  }
+
+  KeyState getState(int keyNumber) {
+    return states[keyNumber];
+  }
+
+  boolean hasSequenceColumn() {
+    return hasSequenceColumn;
+  }
+
+  /** Starts again from the rows and markers of a read version, with no batch applied. */
+  void resetStates(List<StoredRow> storedRows) {
+    Arrays.setAll(states, keyNumber -> new KeyState());
+    liveRows = new ArrayList<>(storedRows.size());
+    IdentityHashMap<DataFile, Boolean> markerFlags = new IdentityHashMap<>();
+    for (StoredRow row : storedRows) {
+      boolean isMarker = markerFlags.computeIfAbsent(row.file(), MarkerFiles::isMarkerFile);
+      states[row.keyNumber()].addStoredRow(row, isMarker);
+      if (!isMarker) {
+        liveRows.add(row);
+      }
+    }
+  }
+
+  /**
+   * Applies the next batch.
+   *
+   * @throws IllegalArgumentException if it inserts a row without a required column. The states are
+   *     then invalid.
+   */
+  void applyBatch(int batchIndex) {
+    ChangeBatch batch = batches.get(batchIndex);
+    RowBatch rows = batch.getRows();
+    int sequenceColumn = keys.getKeys().getFields().size();
+    for (int index = 0; index < rows.getRowCount(); index++) {
+      int keyNumber = keyNumbers[batchIndex][index];
+      KeyState state = states[keyNumber];
+      long sequence =
+          hasSequenceColumn
+              ? ((LongVector) rows.getColumn(sequenceColumn)).getLong(index)
+              : StoredRow.NO_SEQUENCE;
+      if (state.supersedesChange(sequence)) {
+        continue;
+      }
+      if (batch.getOperation(index) == ChangeBatch.DELETE) {
+        state.applyDelete(sequence);
+        continue;
+      }
+      BitSet columns = batch.getColumnSets().get(batch.getOperation(index));
+      if (!state.hasRow()) {
+        checkInsertable(rows.getFields(), columns, keyNumber);
+      }
+      state.applyUpsert(rows, index, columns, sequence);
+    }
+  }
+
+  private void checkInsertable(List<Field> fields, BitSet columns, int keyNumber) {
+    for (int column = columns.nextClearBit(0);
+        column < fields.size();
+        column = columns.nextClearBit(column + 1)) {
+      if (requiredColumns.get(column)) {
+        throw new IllegalArgumentException(
+            "Cannot insert the row with the key %s: required column '%s' is missing"
+                .formatted(
+                    Arrays.deepToString(keys.getKeys().getRow(keyNumber)),
+                    fields.get(column).name()));
+      }
+    }
+  }
+
+  /** Returns, for each file that loses a row, all of its deleted positions. */
+  SortedMap<DataFile, RoaringBitmap> computeVectors() {
+    // The rows of one file share one description, whose hash would cost more than the addition.
+    IdentityHashMap<DataFile, RoaringBitmap> vectors = new IdentityHashMap<>();
+    for (StoredRow row : liveRows) {
+      if (states[row.keyNumber()].deletesStoredRows()) {
+        vectors
+            .computeIfAbsent(row.file(), file -> row.deletedPositions().clone())
+            .add(row.position());
+      }
+    }
+    return ImmutableSortedMap.copyOf(vectors);
+  }
+}

@@ -1,0 +1,132 @@
+package io.tablelog.sequencer;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.ListType;
+import io.tablelog.core.schema.MapType;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.StructType;
+import io.tablelog.core.schema.Type;
+import io.tablelog.core.schema.Utf8Text;
+import io.tablelog.core.schema.Value;
+import io.tablelog.parquet.format.ValueRules;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts between users' rows, which are maps by name, and the objects of {@link ColumnVector}.
+ */
+final class JavaValues {
+  private JavaValues() {}
+
+  /**
+   * Returns a value for each of {@code fields}, and sets the indexes of those that {@code row}
+   * names.
+   */
+  static @Nullable Object[] convertRow(List<Field> fields, Map<?, ?> row, BitSet namedIndexes) {
+    @Nullable Object[] values = new Object[fields.size()];
+    row.forEach(
+        (name, value) -> {
+          Field field =
+              Field.findByName(fields, String.valueOf(name))
+                  .orElseThrow(
+                      () ->
+                          new IllegalArgumentException(
+                              "The table has no field '%s'".formatted(name)));
+          int index = fields.indexOf(field);
+          checkArgument(!namedIndexes.get(index), "Field '%s' occurs twice", field.name());
+          namedIndexes.set(index);
+          values[index] = value == null ? null : convertValue(field, value);
+        });
+    return values;
+  }
+
+  private static @Nullable Object convertValue(Field field, @Nullable Object value) {
+    Type type = field.type();
+    if (value == null) {
+      checkNullable(field);
+      return null;
+    } else if (!type.isNested()) {
+      return convertScalar(field, value);
+    } else if (type instanceof ListType list && value instanceof Collection<?> elements) {
+      return elements.stream().map(element -> convertValue(list.element(), element)).toList();
+    } else if (type instanceof MapType map && value instanceof Map<?, ?> entries) {
+      Map<@Nullable Object, @Nullable Object> converted = new LinkedHashMap<>();
+      entries.forEach(
+          (key, item) ->
+              converted.put(convertValue(map.key(), key), convertValue(map.value(), item)));
+      checkArgument(
+          converted.size() == entries.size(), "Map '%s' has two equal keys", field.name());
+      return converted;
+    } else if (type instanceof StructType struct && value instanceof Map<?, ?> members) {
+      @Nullable Object[] values = convertRow(struct.fields(), members, new BitSet());
+      for (int index = 0; index < values.length; index++) {
+        if (values[index] == null) {
+          checkNullable(struct.fields().get(index));
+        }
+      }
+      return Arrays.asList(values);
+    }
+    throw new IllegalArgumentException(
+        "Field '%s' cannot hold a value of %s".formatted(field, value.getClass()));
+  }
+
+  private static void checkNullable(Field field) {
+    checkArgument(field.nullable(), "Field '%s' cannot be null", field.name());
+  }
+
+  private static Object convertScalar(Field field, Object value) {
+    Type type = field.type();
+    // Value.of would drop the sign of a floating-point zero.
+    if ((type == PrimitiveType.DOUBLE && value instanceof Double)
+        || (type == PrimitiveType.FLOAT && value instanceof Float)) {
+      return value;
+    }
+    return encodeScalar(field, value).toObject(type);
+  }
+
+  static Value encodeScalar(Field field, Object value) {
+    try {
+      if (value instanceof CharSequence text) {
+        Utf8Text.checkEncodable("The value", text.toString());
+      }
+      Value encoded = Value.of(field.type(), value);
+      ValueRules.checkValue(field.type(), encoded);
+      return encoded;
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "Field '%s': %s".formatted(field.name(), e.getMessage()), e);
+    }
+  }
+
+  /** The inverse of {@link #convertRow}. The map has the order of {@code fields}. */
+  static Map<String, @Nullable Object> exportRow(List<Field> fields, List<?> values) {
+    Map<String, @Nullable Object> row = new LinkedHashMap<>();
+    for (Field field : fields) {
+      row.put(field.name(), exportValue(field.type(), values.get(row.size())));
+    }
+    return row;
+  }
+
+  private static @Nullable Object exportValue(Type type, @Nullable Object value) {
+    if (type instanceof StructType struct && value instanceof List<?> members) {
+      return exportRow(struct.fields(), members);
+    } else if (type instanceof ListType list && value instanceof List<?> elements) {
+      return elements.stream().map(element -> exportValue(list.element().type(), element)).toList();
+    } else if (type instanceof MapType map && value instanceof Map<?, ?> entries) {
+      Map<@Nullable Object, @Nullable Object> exported = new LinkedHashMap<>();
+      entries.forEach(
+          (key, item) ->
+              exported.put(
+                  exportValue(map.key().type(), key), exportValue(map.value().type(), item)));
+      return exported;
+    }
+    return value;
+  }
+}

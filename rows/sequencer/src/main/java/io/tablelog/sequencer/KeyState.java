@@ -1,0 +1,98 @@
+package io.tablelog.sequencer;
+
+import io.tablelog.parquet.batch.RowBatch;
+import io.tablelog.sequencer.index.StoredRow;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** The effect of a group's changes on one key. */
+final class KeyState {
+  private static final Comparator<StoredRow> PRECEDENCE =
+      Comparator.comparingLong(StoredRow::sequence).thenComparingLong(StoredRow::rowId);
+
+  /** An upsert, with the earlier ones that may supply the columns which it omits. */
+  static final class Upsert {
+    final RowBatch rows;
+    final int rowIndex;
+    private final BitSet columns;
+    private final @Nullable Upsert previous;
+
+    private Upsert(RowBatch rows, int rowIndex, BitSet columns, @Nullable Upsert previous) {
+      this.rows = rows;
+      this.rowIndex = rowIndex;
+      this.columns = columns;
+      this.previous = previous;
+    }
+  }
+
+  private @Nullable StoredRow oldRow;
+  private @Nullable Upsert lastUpsert;
+  private long sequence = StoredRow.NO_SEQUENCE;
+  private OptionalLong deleteSequence = OptionalLong.empty();
+  private boolean hasCompleteUpsert;
+
+  /** Adds a row or a marker of the read version. All of them precede the first change. */
+  void addStoredRow(StoredRow row, boolean isMarker) {
+    sequence = Math.max(sequence, row.sequence());
+    if (!isMarker && (oldRow == null || PRECEDENCE.compare(row, oldRow) > 0)) {
+      oldRow = row;
+    }
+  }
+
+  /** Returns whether a change with {@code changeSequence} is too old to have an effect. */
+  boolean supersedesChange(long changeSequence) {
+    return changeSequence < sequence;
+  }
+
+  void applyUpsert(RowBatch rows, int rowIndex, BitSet columns, long changeSequence) {
+    boolean isComplete = columns.cardinality() == rows.getFields().size();
+    lastUpsert = new Upsert(rows, rowIndex, columns, isComplete ? null : lastUpsert);
+    hasCompleteUpsert |= isComplete;
+    sequence = changeSequence;
+  }
+
+  void applyDelete(long changeSequence) {
+    oldRow = null;
+    lastUpsert = null;
+    sequence = changeSequence;
+    deleteSequence = OptionalLong.of(changeSequence);
+  }
+
+  boolean hasRow() {
+    return oldRow != null || hasNewRow();
+  }
+
+  boolean hasNewRow() {
+    return lastUpsert != null;
+  }
+
+  boolean deletesStoredRows() {
+    return hasNewRow() || deleteSequence.isPresent();
+  }
+
+  /** Returns the stored row whose id the new row keeps, or null if it gets a new id. */
+  @Nullable StoredRow findOldRow() {
+    return oldRow;
+  }
+
+  /** Returns whether the new row keeps values of {@link #findOldRow}. */
+  boolean keepsOldValues() {
+    return oldRow != null && !hasCompleteUpsert;
+  }
+
+  /** Returns the last upsert that names a column of {@link ChangeBatch#listColumns}, or null. */
+  @Nullable Upsert findUpsert(int column) {
+    Upsert upsert = lastUpsert;
+    while (upsert != null && !upsert.columns.get(column)) {
+      upsert = upsert.previous;
+    }
+    return upsert;
+  }
+
+  /** Returns the sequence value of the last delete that had an effect. */
+  OptionalLong findDeleteSequence() {
+    return deleteSequence;
+  }
+}

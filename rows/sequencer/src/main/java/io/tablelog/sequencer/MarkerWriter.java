@@ -1,0 +1,113 @@
+package io.tablelog.sequencer;
+
+import io.tablelog.client.FileAllocator;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.MarkerFiles;
+import io.tablelog.core.schema.DecimalType;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.MapType;
+import io.tablelog.core.schema.PrimaryKey;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.StructType;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.Type;
+import io.tablelog.core.schema.Value;
+import io.tablelog.parquet.batch.LongVector;
+import io.tablelog.parquet.batch.RowBatch;
+import io.tablelog.parquet.deletion.DeletionVectorWriter;
+import io.tablelog.parquet.write.TableWriter;
+import io.tablelog.parquet.write.WriterOptions;
+import io.tablelog.sequencer.index.KeySet;
+import io.tablelog.storage.ObjectStore;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Writes delete markers to {@link MarkerFiles}. A marker is a valid row of the table, so that every
+ * reader can open its file: a required column outside the key has a placeholder.
+ */
+final class MarkerWriter implements AutoCloseable {
+  private final TableWriter writer;
+  private final RowBatch placeholders;
+  private final int keyColumnCount;
+
+  /** For each column of the table, its index among the key and sequence columns, or -1. */
+  private final int[] addressIndexes;
+
+  MarkerWriter(
+      TableDefinition definition,
+      ObjectStore store,
+      FileAllocator allocator,
+      WriterOptions options) {
+    PrimaryKey key = definition.findPrimaryKey().orElseThrow();
+    List<Field> columns = definition.getSchema().getFields();
+    writer =
+        new TableWriter(
+            definition,
+            store,
+            () -> MarkerFiles.derivePath(allocator.allocatePath(), key),
+            options);
+    placeholders = new RowBatch(columns);
+    placeholders.appendRow(columns.stream().map(MarkerWriter::createPlaceholder).toArray());
+    keyColumnCount = key.fieldIds().size();
+    addressIndexes =
+        columns.stream().mapToInt(ChangeBatch.listAddressColumns(definition)::indexOf).toArray();
+  }
+
+  void writeMarker(KeySet keys, int keyNumber, long sequence) {
+    writer.writeRow(
+        keys.getKeys(),
+        (output, keyColumns) -> {
+          for (int column = 0; column < addressIndexes.length; column++) {
+            if (addressIndexes[column] < 0) {
+              output.getColumn(column).appendValue(placeholders.getColumn(column), 0);
+            } else if (addressIndexes[column] < keyColumnCount) {
+              output
+                  .getColumn(column)
+                  .appendValue(keyColumns.getColumn(addressIndexes[column]), keyNumber);
+            } else {
+              ((LongVector) output.getColumn(column)).appendLong(sequence);
+            }
+          }
+          output.finishRows(1);
+        });
+    NewRowWriter.checkPartitionCount(writer);
+  }
+
+  /** Uploads the files, and returns them with vectors that the caller must still upload. */
+  List<DataFile> finishFiles(DeletionVectorWriter vectors, long deletionTimeMs) {
+    return writer.finishFiles().stream()
+        .map(
+            file ->
+                file.withDeletionVector(
+                    vectors.addVector(
+                        file,
+                        RoaringBitmap.bitmapOfRange(0, file.getPhysicalRowCount()),
+                        deletionTimeMs)))
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+  }
+
+  private static @Nullable Object createPlaceholder(Field field) {
+    Type type = field.type();
+    if (field.nullable()) {
+      return null;
+    } else if (type instanceof StructType struct) {
+      return struct.fields().stream().map(MarkerWriter::createPlaceholder).toList();
+    } else if (type.isNested()) {
+      return type instanceof MapType ? Map.of() : List.of();
+    } else if (type instanceof DecimalType decimal) {
+      return BigDecimal.ZERO.setScale(decimal.scale());
+    } else if (type == PrimitiveType.STRING || type == PrimitiveType.BINARY) {
+      return Value.ofString("").toObject(type);
+    }
+    return (type.isFloatingPoint() ? Value.ofDouble(0) : Value.ofLong(0)).toObject(type);
+  }
+}

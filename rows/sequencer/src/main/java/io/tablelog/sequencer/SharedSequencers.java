@@ -1,0 +1,49 @@
+package io.tablelog.sequencer;
+
+import io.tablelog.client.Catalog;
+import io.tablelog.client.GroupedBatch;
+import io.tablelog.client.Table;
+import io.tablelog.jobs.JobResult;
+import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.write.WriterOptions;
+import io.tablelog.sequencer.index.HashKeyIndex;
+import io.tablelog.sequencer.index.IndexMemory;
+import io.tablelog.sequencer.index.KeyIndex;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The sequencers of this process: one for each table of a catalog, until it becomes idle. */
+final class SharedSequencers {
+  private static final Map<TableKey, Sequencer> SEQUENCERS = new HashMap<>();
+
+  private record TableKey(Catalog catalog, String name, long incarnation) {}
+
+  private SharedSequencers() {}
+
+  /**
+   * A new sequencer reads imported files with the {@code AWS_*} variables of {@code environment}.
+   */
+  static synchronized CompletableFuture<JobResult> submitBatch(
+      Table table, Map<String, String> environment, ChangeBatch changes, GroupedBatch member) {
+    return SEQUENCERS
+        .computeIfAbsent(
+            new TableKey(table.getCatalog(), table.getName(), table.getAsync().getIncarnation()),
+            key -> {
+              FileStores fileStores = new FileStores(environment);
+              KeyIndex index = new HashKeyIndex(table, fileStores, IndexMemory.SHARED);
+              return new Sequencer(
+                  new SequencerContext(table, fileStores, WriterOptions.DEFAULT, index),
+                  () -> removeIfIdle(key, fileStores));
+            })
+        .submitBatch(changes, member);
+  }
+
+  private static synchronized void removeIfIdle(TableKey key, FileStores fileStores) {
+    Sequencer sequencer = SEQUENCERS.get(key);
+    if (sequencer != null && sequencer.isIdle()) {
+      SEQUENCERS.remove(key);
+      fileStores.close();
+    }
+  }
+}

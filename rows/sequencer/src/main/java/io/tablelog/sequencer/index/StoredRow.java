@@ -1,0 +1,22 @@
+package io.tablelog.sequencer.index;
+
+import io.tablelog.core.file.DataFile;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * A live row, or a delete marker if {@code file} is a marker file.
+ *
+ * @param keyNumber the number of the row's key in the {@link KeySet} of the search
+ * @param deletedPositions the content of the file's current vector, which must not be changed
+ * @param sequence the value of the sequence column, or {@link #NO_SEQUENCE}
+ */
+public record StoredRow(
+    int keyNumber,
+    DataFile file,
+    RoaringBitmap deletedPositions,
+    int position,
+    long rowId,
+    long sequence) {
+  /** Stands for a null, and for every value in a table without a sequence column. */
+  public static final long NO_SEQUENCE = Long.MIN_VALUE;
+}

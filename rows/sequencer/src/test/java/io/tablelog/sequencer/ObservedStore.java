@@ -1,0 +1,55 @@
+package io.tablelog.sequencer;
+
+import com.google.common.reflect.Reflection;
+import io.tablelog.storage.MemoryObjectStore;
+import io.tablelog.storage.ObjectStore;
+import java.time.InstantSource;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** A store in memory that records the reads of data objects, and can pause their uploads. */
+final class ObservedStore {
+  final Set<String> readKeys = ConcurrentHashMap.newKeySet();
+  private final ObjectStore memory = new MemoryObjectStore(InstantSource.system());
+  private volatile CompletableFuture<Void> uploadStart = new CompletableFuture<>();
+  private volatile CompletableFuture<Void> resumption = CompletableFuture.completedFuture(null);
+
+  ObjectStore getUnobservedStore() {
+    return memory;
+  }
+
+  ObjectStore createStore() {
+    return Reflection.newProxy(
+        ObjectStore.class,
+        (proxy, method, arguments) -> {
+          if (arguments != null && arguments[0] instanceof String key && key.contains("/data/")) {
+            if (method.getName().equals("putObject")) {
+              CompletableFuture<Void> resumed = resumption;
+              uploadStart.complete(null);
+              return resumed.thenCompose(unused -> memory.putObject(key, (byte[]) arguments[1]));
+            } else if (method.getName().matches("getObject|getRange")) {
+              readKeys.add(key);
+            }
+          }
+          return method.invoke(memory, arguments);
+        });
+  }
+
+  /**
+   * Runs {@code submit}, and returns once it has started an upload. Uploads wait until they are
+   * resumed.
+   */
+  <T> T pauseAtUpload(Supplier<T> submit) {
+    resumption = new CompletableFuture<>();
+    uploadStart = new CompletableFuture<>();
+    T result = submit.get();
+    uploadStart.join();
+    return result;
+  }
+
+  void resumeUploads() {
+    resumption.complete(null);
+  }
+}

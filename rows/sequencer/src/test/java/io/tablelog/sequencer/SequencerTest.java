@@ -1,0 +1,366 @@
+package io.tablelog.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.Committed;
+import io.tablelog.client.GroupedBatch;
+import io.tablelog.client.Table;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.jobs.JobResult;
+import io.tablelog.jobs.ProgressListener;
+import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.jobs.compaction.CompactionScope;
+import io.tablelog.jobs.compaction.Compactor;
+import io.tablelog.jobs.compaction.LocalGroupCopier;
+import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.store.Transfers;
+import io.tablelog.parquet.write.WriterOptions;
+import io.tablelog.sequencer.index.HashKeyIndex;
+import io.tablelog.sequencer.index.IndexMemory;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class SequencerTest {
+  private static final String SCHEMA =
+      "id bigint not null, tag string not null, seen bigint, note string";
+
+  private final ObservedStore store = new ObservedStore();
+  private final Catalog catalog = Catalog.builder().setObjectStore(store.createStore()).build();
+  private final FileStores fileStores = new FileStores(Map.of());
+  private Table table;
+  private int batchCount;
+
+  @AfterEach
+  void closeCatalog() {
+    catalog.close();
+    fileStores.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void appliesSeveralChangesOfOneKeyInOrder(int firstBatchSize) {
+    createTable(null);
+    List<Consumer<ChangeBatchBuilder>> changes =
+        List.of(
+            addUpsert(1, "a"),
+            addDelete(2),
+            addUpsert(3, "a"),
+            addDelete(1),
+            addUpsert(2, "b"),
+            addUpsert(3, "b"),
+            addUpsert(3, "c"));
+
+    List<CompletableFuture<Committed>> outcomes =
+        submitGroup(
+            createBatch(changes.subList(0, firstBatchSize)),
+            createBatch(changes.subList(firstBatchSize, changes.size())));
+
+    assertThat(outcomes.get(0).join()).isEqualTo(outcomes.get(1).join());
+    assertThat(readTags(1)).isEmpty();
+    assertThat(readTags(2)).containsExactly("b");
+    assertThat(readTags(3)).containsExactly("c");
+  }
+
+  @Test
+  void ignoresLateUpsertAfterDeleteUntilPurge() {
+    createTable("seen", "tag");
+    commitChange(batch -> batch.addUpsert(Map.of("id", 1, "tag", "first", "seen", 10)));
+    commitChange(batch -> batch.addDelete(Map.of("id", 1, "seen", 30)));
+    Consumer<ChangeBatchBuilder> lateUpsert =
+        batch -> batch.addUpsert(Map.of("id", 1, "tag", "late", "seen", 20));
+
+    compactFiles(CompactionScope.ALL);
+    assertThat(table.writeCheckpoint()).isTrue();
+    var unused =
+        table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO).withFullSweep(true));
+    try (Sequencer restarted = createSequencer(table)) {
+      submitChange(restarted, lateUpsert).join();
+    }
+    assertThat(table.getSnapshot().getRowCount()).isZero();
+
+    compactFiles(CompactionScope.DELETED_ROWS);
+    assertThat(table.getSnapshot().getFileCount()).isZero();
+    commitChange(lateUpsert);
+    assertThat(readTags(1)).containsExactly("late");
+  }
+
+  @Test
+  void mergesMarkerFiles() {
+    createTable("seen");
+    for (int id = 0; id < 20; id++) {
+      Map<String, ?> key = Map.of("id", id % 15, "seen", id);
+      try (Sequencer sequencer = createSequencer(table)) {
+        submitChange(sequencer, batch -> batch.addDelete(key)).join();
+      }
+    }
+
+    // Files on both sides of the end of an age window are not merged.
+    assertThat(table.getSnapshot().getFileCount()).isLessThan(15);
+    commitChange(
+        batch ->
+            IntStream.range(0, 15)
+                .forEach(id -> batch.addUpsert(Map.of("id", id, "tag", "a", "seen", 9))));
+    assertThat(KeyedTable.of(table).lookUpRows(Map.of("tag", "a")))
+        .map(row -> row.get("id"))
+        .containsExactly(5L, 6L, 7L, 8L, 9L);
+  }
+
+  @Test
+  void changesKeyAndPartitionWithoutOldValues() {
+    createTable(null, "tag");
+    commitChange(addUpsert(5, "a").andThen(addUpsert(7, "a")));
+
+    commitChange(addDelete(5).andThen(addUpsert(6, "a")).andThen(addUpsert(7, "b")));
+
+    assertThat(readTags(5)).isEmpty();
+    assertThat(readTags(6)).containsExactly("a");
+    assertThat(readTags(7)).containsExactly("b");
+  }
+
+  @Test
+  void distinguishesOmittedValueFromNull() {
+    createTable(null);
+    commitChange(
+        batch ->
+            batch
+                .addUpsert(Map.of("id", 1, "tag", "a", "note", "kept"))
+                .addUpsert(Map.of("id", 2, "tag", "a", "note", "erased")));
+    Map<String, Object> withNull = new HashMap<>(Map.of("id", 2, "tag", "b"));
+    withNull.put("note", null);
+
+    commitChange(batch -> batch.addUpsert(Map.of("id", 1, "tag", "b")).addUpsert(withNull));
+
+    assertThat(KeyedTable.of(table).lookUpRows(Map.of("tag", "b")))
+        .map(row -> row.get("note"))
+        .containsExactly("kept", null);
+  }
+
+  @Test
+  void givesEachBatchOfGroupItsOwnOutcome() {
+    createTable(null);
+    table.alterTable(SchemaChange.addColumn("day", PrimitiveType.DATE));
+    ChangeBatch outdated =
+        createBatch(List.of(batch -> batch.addUpsert(Map.of("id", 2, "tag", "a", "note", "x"))));
+    table.alterTable(SchemaChange.dropColumn("note"));
+    Object[] unwritableRow = {4L, "a", null, LocalDate.ofEpochDay(Integer.MAX_VALUE)};
+
+    List<CompletableFuture<Committed>> outcomes =
+        submitGroup(
+            createBatch(List.of(addUpsert(1, "a"))),
+            outdated,
+            createBatch(List.of(addDelete(1), batch -> batch.addUpsert(Map.of("id", 3)))),
+            createBatch(
+                List.of(
+                    batch -> batch.addUpsert(unwritableRow, BitSet.valueOf(new long[] {0b1111})))),
+            createBatch(List.of(addUpsert(5, "a"))));
+
+    assertThatThrownBy(outcomes.get(1)::join).hasMessageContaining("'note' was dropped");
+    assertThatThrownBy(outcomes.get(2)::join)
+        .hasMessageContaining("required column 'tag' is missing");
+    assertThatThrownBy(outcomes.get(3)::join).hasMessageContaining("outside the range");
+    CompletableFuture.allOf(outcomes.get(0), outcomes.get(4)).join();
+    assertThat(KeyedTable.of(table).lookUpRows(Map.of("tag", "a")))
+        .map(row -> row.get("id"))
+        .containsExactlyInAnyOrder(1L, 5L);
+  }
+
+  @Test
+  void refusesBatchAfterKeyChangeUnlessItIsCommitted() {
+    createTable(null);
+    ChangeBatch changes = createBatch(List.of(addUpsert(1, "a")));
+    long version = KeyedTable.of(table).commitBatch(changes, BatchId.of("writer", 0)).version();
+    table.alterTable(SchemaChange.setPrimaryKey(List.of("id"), "seen"));
+
+    assertThat(KeyedTable.of(table).commitBatch(changes, BatchId.of("writer", 0)))
+        .isEqualTo(new Committed(version, true));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> KeyedTable.of(table).commitBatch(changes, BatchId.of("writer", 1)))
+        .withMessageContaining("primary key or sequence column differs");
+  }
+
+  @Test
+  void refusesBatchOfUnrelatedTable() {
+    createTable(null);
+    ChangeBatch changes = createBatch(List.of(addUpsert(1, "a")));
+    KeyedTable.of(table).commitWithoutBatchId(changes);
+    catalog.dropTable("t");
+    table =
+        catalog.createTable(
+            "t", TableDefinition.parseText("id bigint, city string").withPrimaryKey(List.of("id")));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> KeyedTable.of(table).commitWithoutBatchId(changes))
+        .withMessageContaining("'tag'");
+  }
+
+  @Test
+  void pausedSequencerSeesLaterChangesOfItsKeysAndFiles() {
+    createTable(null);
+    commitChange(addUpsert(1, "a").andThen(addUpsert(2, "a")).andThen(addUpsert(3, "a")));
+    CompletableFuture<Committed> paused =
+        store.pauseAtUpload(
+            () -> submitBatch(createBatch(List.of(addUpsert(1, "late"), addUpsert(9, "late")))));
+
+    try (Catalog other = Catalog.builder().setObjectStore(store.getUnobservedStore()).build()) {
+      KeyedTable.of(other.loadTable("t"))
+          .commitWithoutBatchId(createBatch(List.of(addDelete(2), addUpsert(9, "b"))));
+    }
+    store.resumeUploads();
+    paused.join();
+
+    assertThat(readTags(2)).isEmpty();
+    assertThat(readTags(9)).containsExactly("late");
+    assertThat(table.getSnapshot().getRowCount()).isEqualTo(3);
+  }
+
+  @Test
+  void competingSequencersAllCommit() {
+    createTable(null);
+
+    var unused =
+        Transfers.runOnThreads(
+            List.of(1, 2, 3, 4),
+            4,
+            writer -> {
+              try (Catalog own =
+                      Catalog.builder().setObjectStore(store.getUnobservedStore()).build();
+                  Sequencer sequencer = createSequencer(own.loadTable("t"))) {
+                for (int index = 0; index < 20; index++) {
+                  submitChange(
+                          sequencer,
+                          addUpsert(0, "shared").andThen(addUpsert(100L * writer + index, "own")))
+                      .join();
+                }
+              }
+              return writer;
+            });
+
+    assertThat(readTags(0)).containsExactly("shared");
+    assertThat(table.getSnapshot().getRowCount()).isEqualTo(81);
+    assertThat(table.getLeases()).noneMatch(lease -> lease.pinnedVersion().isPresent());
+  }
+
+  @Test
+  void readsOnlyUncachedFilesThatMayHoldKey() {
+    createTable(null);
+    for (int first = 0; first < 30_000; first += 10_000) {
+      int firstId = first;
+      commitChange(
+          batch ->
+              IntStream.range(firstId, firstId + 10_000)
+                  .forEach(id -> addUpsert(id, "a").accept(batch)));
+    }
+    String middlePath =
+        Iterables.getOnlyElement(table.getSnapshot().scanFiles(Predicates.equal("id", 15_000)))
+            .getPath();
+
+    try (Sequencer sequencer = createSequencer(table)) {
+      store.readKeys.clear();
+      submitChange(sequencer, addDelete(15_000)).join();
+      assertThat(store.readKeys).singleElement().asString().endsWith(middlePath);
+
+      store.readKeys.clear();
+      submitChange(sequencer, addDelete(19_999)).join();
+      assertThat(store.readKeys).isEmpty();
+    }
+    assertThat(table.getSnapshot().getRowCount()).isEqualTo(29_998);
+    assertThat(readTags(19_999)).isEmpty();
+  }
+
+  private void createTable(String sequenceColumn, String... partitionColumns) {
+    table =
+        catalog.createTable(
+            "t",
+            TableDefinition.parseText(SCHEMA, partitionColumns)
+                .withPrimaryKey(List.of("id"), sequenceColumn));
+  }
+
+  private Sequencer createSequencer(Table handle) {
+    return new Sequencer(
+        handle,
+        fileStores,
+        WriterOptions.DEFAULT,
+        new HashKeyIndex(handle, fileStores, new IndexMemory(1 << 24)));
+  }
+
+  private static Consumer<ChangeBatchBuilder> addUpsert(long id, String tag) {
+    return batch -> batch.addUpsert(Map.of("id", id, "tag", tag));
+  }
+
+  private static Consumer<ChangeBatchBuilder> addDelete(long id) {
+    return batch -> batch.addDelete(Map.of("id", id));
+  }
+
+  private ChangeBatch createBatch(List<Consumer<ChangeBatchBuilder>> changes) {
+    ChangeBatchBuilder builder = ChangeBatch.builder(table.getSnapshot().getDefinition());
+    changes.forEach(change -> change.accept(builder));
+    return builder.build();
+  }
+
+  private void commitChange(Consumer<ChangeBatchBuilder> change) {
+    submitBatch(createBatch(List.of(change))).join();
+  }
+
+  private CompletableFuture<Committed> submitBatch(ChangeBatch changes) {
+    return KeyedTable.of(catalog.loadTable("t")).commitBatchAsync(changes, createBatchId(), null);
+  }
+
+  private CompletableFuture<JobResult> submitChange(
+      Sequencer sequencer, Consumer<ChangeBatchBuilder> change) {
+    return sequencer.submitBatch(
+        createBatch(List.of(change)), GroupedBatch.of(createBatchId(), Sequencer.OPERATION));
+  }
+
+  private synchronized BatchId createBatchId() {
+    return BatchId.of("test", batchCount++);
+  }
+
+  /** Queues {@code batches} while the sequencer is busy, so that it takes them together. */
+  private List<CompletableFuture<Committed>> submitGroup(ChangeBatch... batches) {
+    var unused =
+        store.pauseAtUpload(() -> submitBatch(createBatch(List.of(addUpsert(-1, "first")))));
+    List<CompletableFuture<Committed>> outcomes =
+        Stream.of(batches).map(this::submitBatch).toList();
+    store.resumeUploads();
+    return outcomes;
+  }
+
+  private List<Object> readTags(long id) {
+    return KeyedTable.of(table).lookUpRows(Map.of("id", id)).stream()
+        .map(row -> row.get("tag"))
+        .toList();
+  }
+
+  private void compactFiles(CompactionScope scope) {
+    var copier = new LocalGroupCopier(fileStores, WriterOptions.DEFAULT, 1, ProgressListener.NONE);
+    var unused =
+        new Compactor(
+                table,
+                fileStores,
+                CompactionOptions.DEFAULT.withScope(scope),
+                copier,
+                ProgressListener.NONE)
+            .runPass();
+  }
+}
