@@ -489,8 +489,17 @@ class RowChangeTest extends SparkFixture {
     runSql(
         "MERGE INTO t USING (SELECT id % 3 id, 'new' v FROM range(150)) s ON t.id = s.id AND count_call(t.id + s.id) >= 0 WHEN NOT MATCHED THEN INSERT *");
     assertThat(queryRows("SELECT count(*) FROM t")).containsExactly("600");
-    KnownBugs.expectFailure(
-        "known-k28-skewed-merge-is-quadratic", () -> assertThat(NEXT_KEY).hasValueLessThan(8000));
+  }
+
+  @Test
+  void refusesMergeThatWouldCompareTooManyPairs() {
+    runSql("REPLACE TABLE t AS SELECT 0L AS id, 'old' v FROM range(0, 200000, 1, 1)");
+    assertThatThrownBy(
+            () ->
+                runSql(
+                    "MERGE INTO t USING (SELECT id % 1 id, string(id) v FROM range(60000)) s ON t.id = s.id AND t.v < s.v WHEN NOT MATCHED THEN INSERT *"))
+        .hasStackTraceContaining("limit of 10000000000 pairs");
+    assertThat(queryRows("SELECT count(*) FROM t")).containsExactly("200000");
   }
 
   @ParameterizedTest

@@ -1,5 +1,7 @@
 package io.tablelog.planner.task;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.primitives.ImmutableIntArray;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.planner.engine.Action;
@@ -7,14 +9,19 @@ import io.tablelog.planner.engine.RowEngine;
 import io.tablelog.planner.engine.TargetCursor;
 import io.tablelog.planner.engine.TargetFile;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Iterates over rows of a target file, each with the source rows that match it. */
 final class JoinCursor {
+  /** The most pairs of rows that one file may compare for one key. */
+  private static final long MAX_PAIR_COUNT = 10_000_000_000L;
+
   private final TargetCursor target;
   private final IntIterator positions;
   private final KeyMatches keyMatches;
@@ -22,6 +29,7 @@ final class JoinCursor {
   private final int maxMatchCount;
   private final boolean matchesByKeysAlone;
   private final RepeatedKeys repeatedKeys = new RepeatedKeys();
+  private final Set<Long> countedKeyHashes = new HashSet<>();
 
   /** The first matches of the current row. */
   private final List<byte[]> sourceRows = new ArrayList<>();
@@ -99,6 +107,9 @@ final class JoinCursor {
             matchConsumer.accept(sourceIndex);
           }
         });
+    if (!matchesByKeysAlone) {
+      checkPairCount(keyHash);
+    }
     if (matchesByKeysAlone && matchCount >= firstIndexes.length) {
       if (repeatedKeys.isFull()) {
         repeatedKeys.flushMatches(matchConsumer);
@@ -106,6 +117,22 @@ final class JoinCursor {
       laterIndexes.add(firstIndexes);
       repeatedKeys.addMatches(keyHash, sourceRows, laterIndexes, matchCount == candidateCount);
       laterIndexes = new RoaringBitmap();
+    }
+  }
+
+  /**
+   * Refuses a key at its first target row, if comparing all of its pairs would exceed the limit.
+   */
+  private void checkPairCount(long keyHash) {
+    if ((long) candidateCount * keyMatches.keyHashes().length() > MAX_PAIR_COUNT
+        && countedKeyHashes.add(keyHash)) {
+      long targetRowCount = keyMatches.keyHashes().stream().filter(hash -> hash == keyHash).count();
+      checkArgument(
+          targetRowCount * candidateCount <= MAX_PAIR_COUNT,
+          "The merge would compare %s rows of one target file with each of %s source rows that have the same key, which exceeds the limit of %s pairs; add a more selective equality to ON, or deduplicate the source",
+          targetRowCount,
+          candidateCount,
+          MAX_PAIR_COUNT);
     }
   }
 
