@@ -3,14 +3,14 @@ package io.tablelog.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tablelog.cli.framework.Processes;
-import io.tablelog.testing.KnownBugs;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SmallHeapTest {
   @TempDir Path directory;
@@ -19,21 +19,15 @@ class SmallHeapTest {
     return Map.of("TABLELOG_WAREHOUSE", directory.resolve("warehouse").toString());
   }
 
-  @Test
-  void compactsImportedFileWhosePagesExceedTheHeap() throws Exception {
-    assertThat(compactLargePages("zstd")).doesNotContain("error");
+  @ParameterizedTest
+  @ValueSource(strings = {"zstd", "snappy", "lz4_raw"})
+  void compactsImportedFileWhosePagesExceedTheHeap(String codec) throws Exception {
+    assertThat(compactLargePages(codec)).doesNotContain("error");
 
     CommandRunner runner = new CommandRunner(getEnvironment());
     assertThat(runner.runText("files", "t")).doesNotContain("lake");
     assertThat(runner.runJson("query", "SELECT count(DISTINCT c) AS n FROM t").at("/0/n").asInt())
         .isEqualTo(40000);
-  }
-
-  @Test
-  void compactsSnappyPagesThatExceedTheHeap() throws Exception {
-    String output = compactLargePages("snappy");
-    KnownBugs.expectFailure(
-        "rows-large-pages-need-larger-heap", () -> assertThat(output).doesNotContain("-Xmx"));
   }
 
   /** Imports three pages of 64 MB, and returns the output of their compaction in 128 MiB. */

@@ -6,12 +6,18 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdInputStream;
+import io.airlift.compress.Decompressor;
 import io.airlift.compress.lz4.Lz4Decompressor;
 import io.airlift.compress.lz4.Lz4HadoopStreams;
 import io.airlift.compress.snappy.SnappyDecompressor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Objects;
@@ -71,7 +77,7 @@ public final class PageCodecs {
     checkArgument(actualLength == length, "a page has %s bytes, expected %s", actualLength, length);
   }
 
-  /** Like {@link #decompressPage}. The libraries of Snappy and LZ4 decompress only whole pages. */
+  /** Like {@link #decompressPage}, without holding the decompressed page in the heap. */
   static InputStream openPage(CompressionCodec codec, byte[] input, int offset, int length)
       throws IOException {
     InputStream stream = new ByteArrayInputStream(input, offset, input.length - offset);
@@ -79,12 +85,35 @@ public final class PageCodecs {
       case UNCOMPRESSED -> stream;
       case ZSTD -> new ZstdInputStream(stream);
       case GZIP -> new GZIPInputStream(stream);
-      default -> {
-        byte[] output = new byte[length];
-        decompressPage(codec, input, offset, output, length);
-        yield new ByteArrayInputStream(output);
-      }
+      case LZ4 -> new Lz4HadoopStreams().createInputStream(stream);
+      case BROTLI -> new BrotliInputStream(stream);
+      case SNAPPY -> decompressToFile(new SnappyDecompressor(), input, offset, length);
+      case LZ4_RAW -> decompressToFile(new Lz4Decompressor(), input, offset, length);
+      case LZO -> throw new IllegalArgumentException("values compressed with LZO cannot be read");
     };
+  }
+
+  /**
+   * The libraries of Snappy and LZ4 decompress only whole pages. Linux unlinks the file at once.
+   */
+  private static InputStream decompressToFile(
+      Decompressor decompressor, byte[] input, int offset, int length) throws IOException {
+    FileChannel file =
+        FileChannel.open(
+            Files.createTempFile("tablelog-page-", null),
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE);
+    try {
+      ByteBuffer output = file.map(FileChannel.MapMode.READ_WRITE, 0, length);
+      decompressor.decompress(ByteBuffer.wrap(input, offset, input.length - offset), output);
+      checkArgument(
+          !output.hasRemaining(), "a page has %s bytes, expected %s", output.position(), length);
+      return Channels.newInputStream(file);
+    } catch (IOException | RuntimeException e) {
+      file.close();
+      throw e;
+    }
   }
 
   private static int decompressZstd(byte[] input, int offset, byte[] output, int length) {
