@@ -3,12 +3,14 @@ package io.tablelog.cli.rows;
 import static io.tablelog.cli.framework.Quantities.formatCount;
 
 import io.tablelog.cli.framework.CommandFailedException;
+import io.tablelog.cli.table.DialectOption;
 import io.tablelog.client.Catalog;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.data.DataEngine;
+import io.tablelog.data.sql.SqlDialect;
 import io.tablelog.maintenance.MaintenanceWorker;
 import io.tablelog.maintenance.PurgeResult;
 import java.time.Duration;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -41,6 +44,8 @@ public final class PurgeCommand extends EngineCommand {
       description = "Rewrite the files that may have had such rows before the others.")
   private @Nullable String condition;
 
+  @Mixin private final DialectOption dialect = new DialectOption();
+
   @Option(
       names = "--version",
       paramLabel = "N",
@@ -53,6 +58,11 @@ public final class PurgeCommand extends EngineCommand {
       paramLabel = "DURATION",
       description = "As for cleanup. The command waits for a retention of up to 1m.")
   private Optional<Duration> retention = Optional.empty();
+
+  @Override
+  SqlDialect getDialect() {
+    return dialect.getDialect();
+  }
 
   @Override
   void runWithEngine(Catalog catalog, DataEngine engine) throws InterruptedException {
