@@ -16,7 +16,6 @@ import io.tablelog.jobs.Job;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.parquet.format.ParquetFooter;
 import io.tablelog.parquet.format.WriterProfile;
-import io.tablelog.testing.KnownBugs;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -129,9 +128,15 @@ class ForeignFileTest extends WarehouseTest {
 
     List<List<Object>> matches = queryRows("SELECT count(id) FROM " + path + " WHERE note IS NULL");
 
-    KnownBugs.expectFailure(
-        "rows-file-query-matches-strings-as-null",
-        () -> assertThat(matches).containsExactly(List.of(10L)));
+    assertThat(matches).containsExactly(List.of(10L));
+    assertThat(
+            queryRows(
+                "SELECT count(id), count(file_row_number) FROM read_parquet("
+                    + path
+                    + ") WHERE note IS NULL"))
+        .containsExactly(List.of(10L, 10L));
+    assertThat(queryRows("SELECT current_setting('disabled_optimizers')"))
+        .containsExactly(List.of(""));
   }
 
   @Test

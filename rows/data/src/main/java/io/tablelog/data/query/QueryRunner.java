@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Runs a SELECT statement over views of the files that the log says may match. */
 public final class QueryRunner {
@@ -98,7 +99,12 @@ public final class QueryRunner {
         session.describeQuery("FROM query(" + Sql.quoteText(statement.getSql()) + ")");
     try {
       // The session deletes the downloads when the result is closed.
-      return new QueryResult(session, statement.getSql(), types, scans);
+      Supplier<QueryResult> query =
+          () -> new QueryResult(session, statement.getSql(), types, scans);
+      // DuckDB 2.0.0 returns nulls for a page that it skips by the bounds in the page's header.
+      return statement.readsParquetFiles()
+          ? session.getDatabase().runWithoutFilterPushdown(query)
+          : query.get();
     } catch (RuntimeException e) {
       if (copiesLiveRows || !hasDeletedRows) {
         throw e;

@@ -27,6 +27,8 @@ public final class SelectStatement {
       new IdentityHashMap<>();
   private final Set<String> subqueryNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
+  private boolean readsParquetFiles;
+
   /**
    * Parses {@code sql}, or throws {@link IllegalArgumentException} unless it is one SELECT. Copies
    * the pipes that it reads into the directory of {@code session}.
@@ -42,6 +44,11 @@ public final class SelectStatement {
   /** Returns the statement in a form that can run more than once. */
   public String getSql() {
     return sql;
+  }
+
+  /** Returns whether the statement reads a Parquet file directly, and not through a table. */
+  public boolean readsParquetFiles() {
+    return readsParquetFiles;
   }
 
   /** Returns a superset of the columns of {@code schema} that the statement reads. */
@@ -101,6 +108,10 @@ public final class SelectStatement {
 
   /** {@code outerNames} are those of the WITH clauses in scope, in lower case. */
   private void visitNode(JsonNode node, Set<String> outerNames) {
+    readsParquetFiles |=
+        ReadOnlyRules.findFileReader(node)
+            .filter(name -> Ascii.toLowerCase(name).contains("parquet"))
+            .isPresent();
     switch (node.path("type").asText()) {
       case "BASE_TABLE" -> {
         tableReferences.add(node);
