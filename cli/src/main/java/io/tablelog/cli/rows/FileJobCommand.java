@@ -38,6 +38,13 @@ abstract class FileJobCommand extends JobCommand {
   private String delimiter = "";
 
   @Option(
+      names = "--quoting",
+      order = 62,
+      paramLabel = "RULE",
+      description = "rfc4180 if quotes enclose CSV fields, or none if they are part of the values.")
+  private String quoting = "";
+
+  @Option(
       names = "--null-text",
       order = 63,
       paramLabel = "TEXT",
@@ -94,6 +101,7 @@ abstract class FileJobCommand extends JobCommand {
             skippedLineCount,
             decimalComma,
             decimalPoint,
-            isOmittedAsNull()));
+            isOmittedAsNull(),
+            quoting));
   }
 }

@@ -74,7 +74,15 @@ class InputFileTest extends WarehouseTest {
   @ParameterizedTest(name = "{0}")
   @MethodSource("listEquivalentFiles")
   void readsSameRowsAsCleanFile(String name, String text, String charset) throws IOException {
-    appendFile(createTable(SCHEMA), Files.write(directory.resolve(name), text.getBytes(charset)));
+    // The quotes of these tab- and bar-separated files could also be literal.
+    InputOptions options =
+        InputOptions.DEFAULT.withQuoting(name.matches("order.csv|unicode.txt") ? "rfc4180" : "");
+    engine
+        .appendRows(
+            createTable(SCHEMA),
+            RowSource.ofFiles(
+                List.of(Files.write(directory.resolve(name), text.getBytes(charset))), options))
+        .commitWithoutBatchId();
     assertThat(readTable()).isEqualTo(EXPECTED);
   }
 
@@ -208,6 +216,10 @@ class InputFileTest extends WarehouseTest {
           %Y-%m-%d %H:%M %Z | 2024-07-01 12:00 Europe/London | 2024-07-01 11:00:00+00
           %Y-%m-%d %S.%n%z | 2024-07-01 00.000001000-01 | 2024-07-01 01:00:00.000001+00
           %y-%m-%d %S.%n%z | 24-07-01 00.000000001-01 |
+          %Y%m%d | 2025111 |
+          %Y%m%d | 20250111 | 2025-01-11 00:00:00+00
+          %Y-%m-%d %H%M | 2025-1-2 111 |
+          %Y-%m-%d %H%M | 2025-1-2 0111 | 2025-01-02 01:11:00+00
           """)
   void parsesTimestampFormatOnlyWithoutGuessing(String format, String text, String expected)
       throws IOException {

@@ -18,7 +18,6 @@ import io.tablelog.data.input.InputOptions;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.data.query.QueryResult;
 import io.tablelog.jobs.Job;
-import io.tablelog.testing.KnownBugs;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -254,15 +253,25 @@ class InputRowsTest extends WarehouseTest {
   @Test
   void keepsLiteralQuotesOfTsvDump() throws Exception {
     Table table = createTable("id int, title string");
-    appendFile(
-        table,
-        writeFile("dump.tsv", "id\ttitle\n1\t\"Heroes\"\n2\tLow\n3\t\"...And Justice for All\"\n"));
-    List<String> rows = readTable();
-    KnownBugs.expectFailure(
-        "rows-tsv-literal-quotes-removed",
-        () ->
-            assertThat(rows)
-                .containsExactly("1|\"Heroes\"", "2|Low", "3|\"...And Justice for All\""));
+    Path dump =
+        writeFile("dump.tsv", "id\ttitle\n1\t\"Heroes\"\n2\tLow\n3\t\"...And Justice for All\"\n");
+    for (Path path : List.of(dump, writeFile("titles.tsv", "title\n\"Heroes\"\n"))) {
+      assertThatThrownBy(() -> appendFile(table, path))
+          .hasMessageContainingAll("line 2", "--quoting");
+    }
+
+    appendWithQuoting(table, dump, "none");
+    appendWithQuoting(table, writeFile("unbalanced.csv", "id, title\n4, \"🐀\n5, 🐀\n"), "none");
+
+    assertThat(readTable())
+        .containsExactly("1|\"Heroes\"", "2|Low", "3|\"...And Justice for All\"", "4|\"🐀", "5|🐀");
+  }
+
+  private void appendWithQuoting(Table table, Path path, String quoting) {
+    engine
+        .appendRows(
+            table, RowSource.ofFiles(List.of(path), InputOptions.DEFAULT.withQuoting(quoting)))
+        .commitWithoutBatchId();
   }
 
   @Test
@@ -272,9 +281,11 @@ class InputRowsTest extends WarehouseTest {
     assertThatThrownBy(() -> appendFile(table, dump))
         .hasMessageContainingAll("line 2", "ambiguous");
 
-    appendFile(table, writeFile("a.tsv", "id\ttitle\n1\t\"a\"\n2\t\"b\"\n3\t\n"));
-    appendFile(
-        table, writeFile("b.tsv", "id\ttitle\n4\t\"c, d\"\n5\te\n6\t\"\"\"f\"\"\"\n7\t\"\"\n"));
+    appendFile(table, writeFile("a.tsv", "id\ttitle\n\"1\"\t\"a\"\n2\t\"b\"\n3\t\n"));
+    appendWithQuoting(
+        table,
+        writeFile("b.tsv", "id\ttitle\n4\t\"c, d\"\n5\te\n6\t\"\"\"f\"\"\"\n7\t\"\"\n"),
+        "rfc4180");
     appendFile(table, writeFile("c.tsv", "\"id\"\ttitle\n8\t\"g\"\n9\th\n"));
     appendFile(table, writeFile("d.tsv", "id\ttitle\n0\t12\" single\n"));
     assertThat(readTable())
@@ -303,7 +314,7 @@ class InputRowsTest extends WarehouseTest {
         4\tann@example.com
         5\t"alexander.hamilton@example.com"
         """;
-    appendFile(table, writeFile("a.tsv", lines));
+    appendWithQuoting(table, writeFile("a.tsv", lines), "rfc4180");
     assertThat(readTable())
         .containsExactly(
             "1|New York",

@@ -17,8 +17,12 @@ import org.jspecify.annotations.Nullable;
  * Splits text into CSV records, by RFC 4180 with any line endings.
  *
  * @param padded whether a space follows each delimiter, and so is not part of a value
+ * @param enclosesFields whether quotes enclose fields, or else are ordinary characters
  */
-record CsvDialect(String delimiter, boolean padded) {
+record CsvDialect(String delimiter, boolean padded, boolean enclosesFields) {
+  /** The parser requires a quote character. No field of valid text starts with a low surrogate. */
+  private static final char UNUSED_QUOTE = Character.MIN_LOW_SURROGATE;
+
   /** An unquoted empty field is null. */
   record CsvRecord(List<@Nullable String> fields, BitSet quotedIndexes, long lineNumber, int length)
       implements RecordPipeline.TextRecord {
@@ -36,7 +40,8 @@ record CsvDialect(String delimiter, boolean padded) {
     Iterator<CsvRecord> records =
         CsvReader.builder()
             .fieldSeparator(delimiter)
-            .trimWhitespacesAroundQuotes(padded)
+            .quoteCharacter(enclosesFields ? '"' : UNUSED_QUOTE)
+            .trimWhitespacesAroundQuotes(padded && enclosesFields)
             .skipEmptyLines(false)
             .allowUnclosedQuote(false)
             .extraFieldStrategy(FieldMismatchStrategy.IGNORE)

@@ -46,13 +46,15 @@ record CsvHeader(CsvDialect dialect, List<String> names, boolean hasQuotes, long
         line.indexOf('\0') < 0,
         "the header has a NUL character; specify the encoding, such as --encoding UTF-16LE");
 
+    boolean enclosesFields = !options.quoting().equals("none");
     List<CsvHeader> candidates = new ArrayList<>();
     for (String delimiter : listDelimiters(options)) {
-      parseLine(line, lineNumber, new CsvDialect(delimiter, false)).ifPresent(candidates::add);
+      parseLine(line, lineNumber, new CsvDialect(delimiter, false, enclosesFields))
+          .ifPresent(candidates::add);
       if (line.contains(delimiter + " ")
           && !line.replace(delimiter + " ", "").contains(delimiter)) {
         // The first of equally good candidates wins.
-        parseLine(line, lineNumber, new CsvDialect(delimiter, true))
+        parseLine(line, lineNumber, new CsvDialect(delimiter, true, enclosesFields))
             .ifPresent(header -> candidates.add(0, header));
       }
     }

@@ -68,7 +68,7 @@ record CsvInput(Path path, Schema schema, InputOptions options) implements Input
             allowsOmissions,
             (type, field) -> fields.parseText(type, (String) field),
             new JsonValues(options));
-    QuoteAmbiguity quotes = new QuoteAmbiguity(header);
+    QuoteAmbiguity quotes = new QuoteAmbiguity(header, this);
     AtomicLong skippedRowCount = new AtomicLong();
     Iterator<CsvRecord> records =
         Iterators.filter(

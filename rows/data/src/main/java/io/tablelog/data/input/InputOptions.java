@@ -20,6 +20,8 @@ import java.util.List;
  * @param decimalPoint whether the point in a CSV number such as 25.000 is certainly a decimal
  *     separator, and not a thousands separator
  * @param omittedAsNull whether a merge sets a column to null where a JSON line omits it
+ * @param quoting "rfc4180" if quotes enclose CSV fields, or "none" if they are part of the values;
+ *     by default the former, except that an ambiguous tab- or bar-separated file is refused
  */
 public record InputOptions(
     String format,
@@ -31,7 +33,8 @@ public record InputOptions(
     int skippedLineCount,
     boolean decimalComma,
     boolean decimalPoint,
-    boolean omittedAsNull) {
+    boolean omittedAsNull,
+    String quoting) {
   public static final InputOptions DEFAULT = new InputOptions("", "", "", "", "", "", 0, false);
 
   public InputOptions {
@@ -45,6 +48,10 @@ public record InputOptions(
         CharMatcher.anyOf("\"\r\n").matchesNoneOf(delimiter),
         "delimiter='%s' contains a quote or a line break",
         delimiter);
+    checkArgument(
+        quoting.matches("|rfc4180|none"),
+        "Unknown quoting '%s'; expected rfc4180 or none",
+        quoting);
     checkArgument(skippedLineCount >= 0, "skippedLineCount=%s is negative", skippedLineCount);
     checkArgument(!(decimalComma && decimalPoint), "--decimal-comma excludes --decimal-point");
     delimiter = delimiter.replace("\\t", "\t");
@@ -73,6 +80,47 @@ public record InputOptions(
         false);
   }
 
+  /** Creates options with the default {@code quoting}. */
+  public InputOptions(
+      String format,
+      String encoding,
+      String delimiter,
+      String nullText,
+      String dateFormat,
+      String timestampFormat,
+      int skippedLineCount,
+      boolean decimalComma,
+      boolean decimalPoint,
+      boolean omittedAsNull) {
+    this(
+        format,
+        encoding,
+        delimiter,
+        nullText,
+        dateFormat,
+        timestampFormat,
+        skippedLineCount,
+        decimalComma,
+        decimalPoint,
+        omittedAsNull,
+        "");
+  }
+
+  public InputOptions withQuoting(String newQuoting) {
+    return new InputOptions(
+        format,
+        encoding,
+        delimiter,
+        nullText,
+        dateFormat,
+        timestampFormat,
+        skippedLineCount,
+        decimalComma,
+        decimalPoint,
+        omittedAsNull,
+        newQuoting);
+  }
+
   public InputOptions withDecimalPoint(boolean enabled) {
     return new InputOptions(
         format,
@@ -84,7 +132,8 @@ public record InputOptions(
         skippedLineCount,
         decimalComma,
         enabled,
-        omittedAsNull);
+        omittedAsNull,
+        quoting);
   }
 
   public InputOptions withOmittedAsNull(boolean enabled) {
@@ -98,7 +147,8 @@ public record InputOptions(
         skippedLineCount,
         decimalComma,
         decimalPoint,
-        enabled);
+        enabled,
+        quoting);
   }
 
   /** Refuses an option that has no effect on any of {@code inputs}. */
@@ -107,6 +157,7 @@ public record InputOptions(
     boolean hasJson = inputs.stream().anyMatch(JsonLinesInput.class::isInstance);
     if (!hasCsv) {
       checkUnset(delimiter.isEmpty(), "--delimiter", "CSV");
+      checkUnset(quoting.isEmpty(), "--quoting", "CSV");
       checkUnset(nullText.isEmpty(), "--null-text", "CSV");
       checkUnset(skippedLineCount == 0, "--skip-lines", "CSV");
       checkUnset(!decimalComma, "--decimal-comma", "CSV");

@@ -25,12 +25,14 @@ import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Matcher;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /** A strptime format, translated to a strict {@link DateTimeFormatter}. Thread-safe. */
 final class StrptimeFormat {
   private static final Pattern TOKEN = Pattern.compile("%-?(.?)|[^%]+");
+
+  private static final String NUMERIC_SPECIFIERS = "YymdjHIMSgfnFxTXc";
 
   /** As in POSIX, a year of two digits is between 1969 and 2068. */
   private static final int FIRST_TWO_DIGIT_YEAR = 1969;
@@ -45,11 +47,15 @@ final class StrptimeFormat {
   StrptimeFormat(String format) {
     DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
     StringBuilder specifiers = new StringBuilder();
-    for (Matcher token = TOKEN.matcher(format); token.find(); ) {
+    List<MatchResult> tokens = TOKEN.matcher(format).results().toList();
+    for (int index = 0; index < tokens.size(); index++) {
+      MatchResult token = tokens.get(index);
       if (token.group(1) == null) {
         builder.appendLiteral(token.group());
       } else {
-        appendSpecifier(builder, token.group(1));
+        // Without a separator, 2025111 could be January 11 or November 1.
+        appendSpecifier(
+            builder, token.group(1), isNumeric(tokens, index - 1) || isNumeric(tokens, index + 1));
         specifiers.append(token.group(1));
       }
     }
@@ -110,17 +116,25 @@ final class StrptimeFormat {
     return CharMatcher.anyOf(candidates).matchesAnyOf(specifiers);
   }
 
-  private static void appendSpecifier(DateTimeFormatterBuilder builder, String specifier) {
+  private static boolean isNumeric(List<MatchResult> tokens, int index) {
+    String specifier = index >= 0 && index < tokens.size() ? tokens.get(index).group(1) : null;
+    return specifier != null && containsAny(specifier, NUMERIC_SPECIFIERS);
+  }
+
+  private static void appendSpecifier(
+      DateTimeFormatterBuilder builder, String specifier, boolean hasFixedWidth) {
+    int minWidth = hasFixedWidth ? 2 : 1;
     switch (specifier) {
       case "Y" -> builder.appendValue(YEAR, 4);
       case "y" -> builder.appendValueReduced(YEAR, 2, 2, FIRST_TWO_DIGIT_YEAR);
-      case "m" -> builder.appendValue(MONTH_OF_YEAR, 1, 2, SignStyle.NOT_NEGATIVE);
-      case "d" -> builder.appendValue(DAY_OF_MONTH, 1, 2, SignStyle.NOT_NEGATIVE);
-      case "j" -> builder.appendValue(DAY_OF_YEAR, 1, 3, SignStyle.NOT_NEGATIVE);
-      case "H" -> builder.appendValue(HOUR_OF_DAY, 1, 2, SignStyle.NOT_NEGATIVE);
-      case "I" -> builder.appendValue(CLOCK_HOUR_OF_AMPM, 1, 2, SignStyle.NOT_NEGATIVE);
-      case "M" -> builder.appendValue(MINUTE_OF_HOUR, 1, 2, SignStyle.NOT_NEGATIVE);
-      case "S" -> builder.appendValue(SECOND_OF_MINUTE, 1, 2, SignStyle.NOT_NEGATIVE);
+      case "m" -> builder.appendValue(MONTH_OF_YEAR, minWidth, 2, SignStyle.NOT_NEGATIVE);
+      case "d" -> builder.appendValue(DAY_OF_MONTH, minWidth, 2, SignStyle.NOT_NEGATIVE);
+      case "j" ->
+          builder.appendValue(DAY_OF_YEAR, hasFixedWidth ? 3 : 1, 3, SignStyle.NOT_NEGATIVE);
+      case "H" -> builder.appendValue(HOUR_OF_DAY, minWidth, 2, SignStyle.NOT_NEGATIVE);
+      case "I" -> builder.appendValue(CLOCK_HOUR_OF_AMPM, minWidth, 2, SignStyle.NOT_NEGATIVE);
+      case "M" -> builder.appendValue(MINUTE_OF_HOUR, minWidth, 2, SignStyle.NOT_NEGATIVE);
+      case "S" -> builder.appendValue(SECOND_OF_MINUTE, minWidth, 2, SignStyle.NOT_NEGATIVE);
       case "g", "f", "n" -> builder.appendFraction(NANO_OF_SECOND, 1, 9, false);
       case "F", "x" -> builder.appendPattern("uuuu-MM-dd");
       case "T", "X" -> builder.appendPattern("HH:mm:ss");
