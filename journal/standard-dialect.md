@@ -27,3 +27,6 @@ The standard leaves the scale of a quotient open. Two integers give a double, as
 
 `StandardDialectTest` compares deletes with a model of three-valued logic, and passed once with 1,000 generated conditions. `QueryTest` checks pruning in both dialects.
 `ImplicitCastTest` keeps the cases of the earlier bugs. Those that use an unlisted construct are refused by default, and run in DuckDB's dialect.
+
+One run compared 3,000 generated conditions on numbers, strings, times and rows with PostgreSQL 18.6, on 80 rows with nulls. The standard dialect gave the same
+true, false or unknown for every row in 2,991. It failed in the other 9, on a number that a double cannot hold. DuckDB's dialect gave another result in 744.
