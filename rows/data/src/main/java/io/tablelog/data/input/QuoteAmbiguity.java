@@ -32,7 +32,7 @@ final class QuoteAmbiguity {
     this.header = header;
     // The header of a single column shows no delimiter.
     boolean mayBeDump =
-        header.names().size() > 1 || !input.options().delimiter().isEmpty()
+        (header.names().size() > 1 || !input.options().delimiter().isEmpty())
             ? DUMP_DELIMITERS.contains(header.dialect().delimiter())
             : Ascii.toLowerCase(input.path().getFileName().toString()).contains(".tsv");
     this.mayBeUnquoted = mayBeDump && input.options().quoting().isEmpty() && !header.hasQuotes();
