@@ -21,8 +21,11 @@
         <include>README.md</include>
         <include>docs/**</include>
         <include>journal/**</include>
-        <include>workloads/**</include>
       </includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../testing/workloads</directory>
+      <outputDirectory>workloads</outputDirectory>
     </fileSet>
   </fileSets>
   <files>
