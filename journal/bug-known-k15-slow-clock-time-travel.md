@@ -9,6 +9,9 @@
 **Fix.** A time is refused if an earlier object is later by both its timestamp and its modification time in the store. Timestamps alone were rejected: one clock
 that is a year fast would then stop time travel for a year.
 
-**Cost.** One more GET if the log has a reversal. A slow clock that causes no reversal, as on an idle table, is not detected.
+**Cost.** One more GET if the log has a reversal.
 
-**Test.** `TimeTravelTest.refusesATimeThatSlowClocksHaveMadeAmbiguous`.
+**On an idle table** a slow clock causes no reversal, so 6a28fa52 still returned too recent a version. A time is now also refused if the store received the selected object after it, and over a minute after
+its timestamp. That alone would stop time travel on every copied table, so it applies only if the first log object had arrived by that time. It costs one GET.
+
+**Test.** `TimeTravelTest.refusesATimeThatSlowClocksHaveMadeAmbiguous` and `refusesATimeBeforeTheStoreReceivedACommitOfAnIdleTable`.

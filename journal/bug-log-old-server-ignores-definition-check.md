@@ -1,11 +1,8 @@
 # A released server ignored the definition check
 
-Still open for an `alter` that lands while the request is in flight, if it drops no field or is not the first since a transaction's read version. The table is then as if the write had come first, so no value is lost.
-A released server has no rule by which such an `alter` refuses a plain write, and refusing all of its commits would end the documented rollback.
-
 - **Found by** a model tester.
 - **Symptom.** After a server rollback, a handle appended to a replaced column.
-- **Cause.** Released servers ignore `required_definition_version`, and the handle learned that only from the answer to a commit that had already landed.
-- **Fix.** An unchecked request uses a gRPC method that those servers lack. The client then checks the head, and adds a read predicate that names every field and matches no file. Both releases refuse such a request atomically if a field has been dropped.
-- **Cost.** Through a released server: one head read for each commit, and one rejected call for each handle.
-- **Test.** `DefinitionCheckTest.checksADropThatLandsJustBeforeAnOldServerGetsTheRequest` and `refusesTheFirstCommitThroughAnOldServerAfterANameIsReused`, whose second case is an expected failure.
+- **Cause.** Servers before 6a28fa52 ignore `required_definition_version`.
+- **Failed attempt.** The client checked the head itself, and added a read predicate that named every field. That still missed an `alter` in flight that dropped no field.
+- **Fix.** Such a request uses a gRPC method that those servers lack, and fails with "upgrade all servers first". The pauses of a busy server for direct writers of the first release were removed too.
+- **Test.** `RollingUpgradeIT.refusesAServerThatCannotCheckTheDefinition`, against both releases.

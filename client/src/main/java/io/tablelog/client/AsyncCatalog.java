@@ -139,7 +139,6 @@ public final class AsyncCatalog {
                       head.getVersion(),
                       head.getDefinitionVersion(),
                       TableDefinition.fromProto(head.getDefinition()));
-              session.recordResponder(head);
               return createHandle(session);
             });
   }

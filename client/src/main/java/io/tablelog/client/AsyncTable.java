@@ -280,7 +280,7 @@ public final class AsyncTable {
   }
 
   public CompletableFuture<Committed> commitFiles(Collection<DataFile> files, BatchId batch) {
-    return commitFiles(files, batch, DefinitionCheck.NONE);
+    return commitFiles(files, batch, DefinitionChecks::findReusedName);
   }
 
   public CompletableFuture<Committed> commitFiles(
@@ -303,7 +303,7 @@ public final class AsyncTable {
 
   public CompletableFuture<Committed> importFiles(
       String location, Collection<DataFile> files, BatchId batch) {
-    return importFiles(location, files, batch, DefinitionCheck.NONE);
+    return importFiles(location, files, batch, DefinitionChecks::findReusedName);
   }
 
   public CompletableFuture<Committed> importFiles(

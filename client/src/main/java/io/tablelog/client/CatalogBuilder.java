@@ -39,7 +39,7 @@ public final class CatalogBuilder {
   private Duration leaseTimeout = ClientSettings.DEFAULT_LEASE_TIMEOUT;
   private Duration requestTimeout = ClientSettings.DEFAULT_REQUEST_TIMEOUT;
   private RoutingSettings routing = RoutingSettings.DEFAULT;
-  private boolean directFallback = true;
+  private Optional<Boolean> directFallback = Optional.empty();
   private Optional<String> token = Optional.empty();
   private Optional<Boolean> usesTls = Optional.empty();
   private Optional<Path> trustedCertificates = Optional.empty();
@@ -118,10 +118,14 @@ public final class CatalogBuilder {
     return this;
   }
 
-  /** Sets whether to use storage directly while no server is reachable. The default is true. */
+  /**
+   * Sets whether to use storage directly while no server is reachable. By default, a client without
+   * a token does so for all requests. One with a token only renews its leases, because it cannot
+   * learn of a revocation.
+   */
   @CanIgnoreReturnValue
   public CatalogBuilder setDirectFallback(boolean directFallback) {
-    this.directFallback = directFallback;
+    this.directFallback = Optional.of(directFallback);
     return this;
   }
 
@@ -184,7 +188,10 @@ public final class CatalogBuilder {
                     connections,
                     new StoreIdentity(new HedgingObjectStore(store, clientScheduler))
                         ::guardConnection),
-                new FallbackService(engines, holder.getTokenFingerprint()));
+                new FallbackService(
+                    engines,
+                    holder.getTokenFingerprint(),
+                    /* onlyRenewsLeases= */ directFallback.isEmpty() && findToken().isPresent()));
     return new Catalog(
         new AsyncCatalog(clientScheduler, store, router, settings),
         engines,
@@ -206,7 +213,7 @@ public final class CatalogBuilder {
     return new ServerRouter(
         clientScheduler,
         Maps.transformValues(connections, fallback::observeConnection),
-        directFallback ? fallback : null,
+        directFallback.orElse(true) ? fallback : null,
         routing);
   }
 

@@ -4,6 +4,7 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableProperties;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +30,26 @@ final class DefinitionChecks {
         TableProperties.allowsDeletionVectors(definition) || !addsVector.getAsBoolean()
             ? Optional.empty()
             : Optional.of("The table has turned off deletion vectors, which this commit adds");
+  }
+
+  /**
+   * The check for files whose schema is unknown. If a name has belonged to two fields, they may
+   * hold its values under either id.
+   */
+  static Optional<String> findReusedName(TableDefinition current) {
+    Schema schema = current.getSchema();
+    return schema.getFieldsById().values().stream()
+        .filter(
+            field ->
+                current
+                    .findImportedFieldId(schema.getParentId(field.id()), field.name())
+                    .filter(firstId -> firstId != field.id())
+                    .isPresent())
+        .findFirst()
+        .map(
+            field ->
+                "The name '%s' has belonged to another field, for which the files may have been written; declare their schema with DefinitionCheck.rejectReplacedFields"
+                    .formatted(field.name()));
   }
 
   /** Accepts only a definition that {@code changes} leave as it is. */

@@ -8,6 +8,7 @@ import io.tablelog.core.message.TokenPrincipals;
 import io.tablelog.core.routing.ServerConnection;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.Caller;
+import io.tablelog.core.service.RequestClass;
 import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.TableRequest;
@@ -24,10 +25,12 @@ import org.jspecify.annotations.Nullable;
 final class FallbackService implements TableService {
   private final LocalEngines engines;
   private final String tokenFingerprint;
+  private final boolean onlyRenewsLeases;
   private volatile @Nullable Caller caller;
 
   /** A client without a token has an empty {@code tokenFingerprint}, and no principal to keep. */
-  FallbackService(LocalEngines engines, String tokenFingerprint) {
+  FallbackService(LocalEngines engines, String tokenFingerprint, boolean onlyRenewsLeases) {
+    this.onlyRenewsLeases = onlyRenewsLeases;
     this.engines = engines;
     this.tokenFingerprint = tokenFingerprint;
     this.caller = tokenFingerprint.isEmpty() ? Caller.ANONYMOUS : null;
@@ -48,6 +51,12 @@ final class FallbackService implements TableService {
                 ServiceException.Code.SERVER_UNAVAILABLE,
                 "No server is reachable, and none has confirmed this client's rights on table "
                     + request.getTable());
+          }
+          if (onlyRenewsLeases && request.getRequestClass() != RequestClass.RENEWAL) {
+            throw new ServiceException(
+                ServiceException.Code.SERVER_UNAVAILABLE,
+                "No server is reachable to check this client's token for table %s; enable direct fallback to rely on the rights that a server last reported"
+                    .formatted(request.getTable()));
           }
           TableRequest<R> authorized = request.editCommit(known::authorizeRequest);
           known.checkRight(request.getTable(), authorized.getRequiredRight());

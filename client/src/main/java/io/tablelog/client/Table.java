@@ -291,6 +291,7 @@ public final class Table {
   /**
    * Appends files that were written under any open leases, such as {@link DurableLease}s.
    *
+   * @throws CommitConflictException if the table has reused a field's name; pass a check then
    * @throws IllegalArgumentException if a file is not stored in this table
    */
   public Committed commitFiles(Collection<DataFile> files, BatchId batch) {
@@ -308,6 +309,7 @@ public final class Table {
    * @param location the absolute directory, or the S3 or file URI, that contains the files, outside
    *     any table
    * @param files with absolute locations as paths
+   * @throws CommitConflictException if the table has reused a field's name; pass a check then
    * @throws FilesAlreadyAddedException if {@code location} overlaps an earlier import
    */
   public Committed importFiles(String location, Collection<DataFile> files, BatchId batch) {

@@ -40,6 +40,9 @@ public final class TableCreation implements TableWrite {
   /** One for each recorded read. Guarded by the lock of {@link #commit}. */
   private final List<DefinitionCheck> wideningChecks = new ArrayList<>();
 
+  /** The default checks, one for each recorded read. Guarded by the lock of {@link #commit}. */
+  private final List<DefinitionCheck> replacedFieldChecks = new ArrayList<>();
+
   TableCreation(AsyncCatalog catalog, TableSession session, HeldLease lease, ReadResponse head) {
     this.catalog = catalog;
     this.session = session;
@@ -88,6 +91,8 @@ public final class TableCreation implements TableWrite {
       snapshot.checkOrigin(session, request.getCreation().getReplacedIncarnation());
       BoundPredicate bound = snapshot.bindPredicate(predicate);
       request.addReadPredicates(bound.toProto());
+      replacedFieldChecks.add(
+          DefinitionCheck.rejectReplacedFields(snapshot.getDefinition().getSchema()));
       wideningChecks.add(
           DefinitionChecks.rejectWidenedFloats(
               snapshot.getDefinition().getSchema(), bound.getFieldIds()));
@@ -134,7 +139,9 @@ public final class TableCreation implements TableWrite {
 
   private DefinitionCheck createCheck() {
     List<DefinitionCheck> checks = new ArrayList<>(wideningChecks);
-    checks.add(commit.getDefinitionCheck(() -> DefinitionCheck.NONE));
+    checks.add(
+        commit.getDefinitionCheck(
+            () -> DefinitionChecks.combineChecks(List.copyOf(replacedFieldChecks))));
     return DefinitionChecks.combineChecks(checks);
   }
 

@@ -54,7 +54,6 @@ record TableCreator(AsyncCatalog catalog, Scheduler scheduler, TableService serv
                   .thenApply(
                       committed -> {
                         TableSession created = createSession(committed.version(), definition);
-                        created.recordResponder(head);
                         return created;
                       });
             });

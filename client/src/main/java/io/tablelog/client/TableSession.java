@@ -66,7 +66,6 @@ final class TableSession {
   private final AtomicLong catalogVersion;
 
   private final AtomicReference<KnownDefinition> known;
-  private volatile boolean enforcesDefinitionVersion = true;
 
   TableSession(
       LeaseTarget target,
@@ -274,9 +273,6 @@ final class TableSession {
         .submitCommit(request)
         .thenCompose(
             response -> {
-              if (request.hasRequiredDefinitionVersion()) {
-                recordCommitter(response);
-              }
               if (!response.hasPreview()) {
                 return completedFuture(response);
               }
@@ -330,23 +326,6 @@ final class TableSession {
     known.updateAndGet(
         current ->
             current.version() < version ? new KnownDefinition(version, definition) : current);
-  }
-
-  void recordResponder(ReadResponse response) {
-    // Reads and commits may go to different servers, so only a commit proves the opposite.
-    if (!response.getEnforcesDefinitionVersion()) {
-      enforcesDefinitionVersion = false;
-    }
-  }
-
-  /** Records the answer to a commit with a required definition version. */
-  private void recordCommitter(CommitResponse response) {
-    enforcesDefinitionVersion = response.getEnforcesDefinitionVersion();
-  }
-
-  /** Returns whether the committer seems to enforce a required definition version. */
-  boolean enforcesDefinitionVersion() {
-    return enforcesDefinitionVersion;
   }
 
   KnownDefinition getKnownDefinition() {
@@ -446,7 +425,6 @@ final class TableSession {
         .thenCompose(
             page -> {
               ReadResponse response = page.response();
-              recordResponder(response);
               long version = response.getVersion();
               if (selectsHead) {
                 checkState(

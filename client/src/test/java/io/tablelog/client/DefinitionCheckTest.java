@@ -17,25 +17,19 @@ import static io.tablelog.core.schema.SchemaChange.setProperty;
 import static io.tablelog.core.schema.SchemaChange.widenColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
-import io.tablelog.core.message.CommitRequest;
-import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
-import io.tablelog.testing.KnownBugs;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -146,91 +140,39 @@ class DefinitionCheckTest extends InterceptedFixture {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void checksADropThatLandsJustBeforeAnOldServerGetsTheRequest(boolean reusesName) {
-    try (Append append = intercepted.loadTable("tags").join().beginAppend().join()) {
-      addFiles(append, "a", 1);
-      AtomicBoolean hasAltered = new AtomicBoolean();
-      commitHandler =
-          request ->
-              request.getRequiresEnforcement() || hasAltered.getAndSet(true)
-                  ? commitAsOldServer(request)
-                  : other
-                      .getAsync()
-                      .alterTable(reusesName ? List.of(REPLACEMENT) : List.of(dropColumn("id")))
-                      .thenCompose(unused -> commitAsOldServer(request));
-
-      var conflict =
-          catchThrowableOfType(CommitConflictException.class, append::commitWithoutBatchId);
-
-      assertThat(conflict != null).isEqualTo(reusesName);
-      assertThat(listFiles(table)).hasSize(reusesName ? 0 : 1);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void refusesTheFirstCommitThroughAnOldServerAfterANameIsReused(boolean isInFlight)
-      throws Exception {
-    List<SchemaChange> changes = List.of(renameColumn("id", "x"), addColumn("id", BIGINT));
-    try (Append append = intercepted.loadTable("tags").join().beginAppend().join()) {
-      addFiles(append, "a", 1);
-      AtomicBoolean hasAltered = new AtomicBoolean();
-      commitHandler =
-          request ->
-              (isInFlight && request.getRequiresEnforcement()) || hasAltered.getAndSet(true)
-                  ? commitAsOldServer(request)
-                  : other
-                      .getAsync()
-                      .alterTable(changes)
-                      .thenCompose(unused -> commitAsOldServer(request));
-
-      var conflict =
-          catchThrowableOfType(CommitConflictException.class, append::commitWithoutBatchId);
-
-      if (isInFlight) {
-        KnownBugs.expectFailure(
-            "log-old-server-ignores-definition-check", () -> assertThat(conflict).isNotNull());
-      } else {
-        assertThat(conflict).isNotNull();
-      }
-    }
-  }
-
   @Test
-  void commitsATransactionThroughAnOldServerAfterColumnsAreAdded() {
-    commitHandler = this::commitAsOldServer;
-    AsyncTransaction transaction = intercepted.loadTable("tags").join().beginTransaction().join();
-    transaction.recordRead(hasTag("a"));
-    transaction.addFiles(TestFiles.createFiles(transaction.getFileAllocator(), "a", 1));
-    other.alterTable(addColumn("x", BIGINT));
-    other.alterTable(addColumn("y", BIGINT));
-
-    assertThat(transaction.commitBatch(BATCH).join().version()).isEqualTo(4);
-  }
-
-  private CompletableFuture<CommitResponse> commitAsOldServer(CommitRequest request) {
-    return request.getRequiresEnforcement()
-        ? CompletableFuture.completedFuture(
-            CommitResponse.newBuilder().setLacksEnforcement(true).build())
-        : pool.submitCommit(request.toBuilder().clearRequiredDefinitionVersion().build());
-  }
-
-  @Test
-  void checksTheHeadItselfIfTheServerIgnoresTheCondition() {
-    readHandler =
-        request ->
-            pool.readSnapshot(request)
-                .thenApply(head -> head.toBuilder().clearEnforcesDefinitionVersion().build());
-    commitHandler =
-        request -> pool.submitCommit(request.toBuilder().clearRequiredDefinitionVersion().build());
-    try (Append append = intercepted.loadTable("tags").join().beginAppend().join()) {
-      addFiles(append, "a", 1);
+  void refusesAReplacementThatReadAReplacedColumn() {
+    try (TableCreation replacement = catalog.beginReplace("tags", DEFINITION)) {
+      replacement.recordRead(table.getSnapshot(), hasTag("a"));
+      addFiles(replacement, "a", 1);
       other.alterTable(REPLACEMENT);
 
-      assertThatThrownBy(append::commitWithoutBatchId).isInstanceOf(CommitConflictException.class);
+      assertThatThrownBy(replacement::commitWithoutBatchId)
+          .isInstanceOf(CommitConflictException.class)
+          .hasMessageContaining("'id'");
     }
+  }
+
+  @Test
+  void refusesFilesOfAnUndeclaredSchemaOnceANameIsReused() {
+    List<DataFile> files =
+        TestFiles.createFiles(table.openLease(Duration.ofHours(1)).createFileAllocator(), "a", 1);
+    files.forEach(file -> table.getObjectStore().putObject(file.getPath(), new byte[1]).join());
+    other.alterTable(REPLACEMENT);
+    Table committer = catalog.loadTable("tags");
+
+    assertThatThrownBy(() -> committer.commitFiles(files, BATCH))
+        .isInstanceOf(CommitConflictException.class)
+        .hasMessageContainingAll("'id'", "rejectReplacedFields");
+    assertThatThrownBy(
+            () ->
+                committer.importFiles(
+                    "/imports", List.of(TestFiles.createFile("/imports/a.parquet", "a"))))
+        .isInstanceOf(CommitConflictException.class);
+    DefinitionCheck check =
+        DefinitionCheck.rejectReplacedFields(committer.getSnapshot().getDefinition().getSchema());
+    assertThat(committer.commitFiles(files, BATCH, check).duplicate()).isFalse();
+    assertThat(committer.commitFiles(files, BATCH).duplicate()).isTrue();
   }
 
   @Test
@@ -373,22 +315,6 @@ class DefinitionCheckTest extends InterceptedFixture {
   private static DataFile createFileWithVector(FileAllocator allocator) {
     return TestFiles.createFile(allocator.allocatePath(), "a")
         .withDeletionVector(new DeletionVector(allocator.allocateVectorPath(), 4, 40, 1, 1000));
-  }
-
-  @Test
-  void checksTheHeadItselfOnceACommitterHasIgnoredTheCondition() {
-    AsyncTable handle = intercepted.loadTable("tags").join();
-    commitHandler =
-        request -> pool.submitCommit(request.toBuilder().clearRequiredDefinitionVersion().build());
-    for (int index = 0; index < 2; index++) {
-      handle.beginAppend().join().commitWithoutBatchId();
-    }
-    other.alterTable(REPLACEMENT);
-
-    try (Append append = handle.beginAppend().join()) {
-      addFiles(append, "a", 1);
-      assertThatThrownBy(append::commitWithoutBatchId).isInstanceOf(CommitConflictException.class);
-    }
   }
 
   @ParameterizedTest

@@ -110,36 +110,25 @@ public final class GrpcConnection implements ServerConnection, TableBackend, Aut
     }
     CommitRequest declared =
         FormatFeature.declareRequired(request).setCapabilities(TableFormats.CAPABILITIES).build();
-    if (declared.getRequiredFeaturesCount() > 0) {
-      return commitWithFeatures(declared, headers, context);
-    }
-    return sendCall(
-            commitChannel,
-            request.getRequiresEnforcement()
-                ? TablesGrpc.getCommitConditionallyMethod()
-                : TablesGrpc.getCommitMethod(),
-            declared,
-            headers,
-            context)
-        .exceptionallyCompose(
-            failure ->
-                request.getRequiresEnforcement()
-                        && Status.fromThrowable(failure).getCode() == Status.Code.UNIMPLEMENTED
-                    ? CompletableFuture.completedFuture(
-                        CommitResponse.newBuilder().setLacksEnforcement(true).build())
-                    : failedFuture(failure));
-  }
-
-  private CompletableFuture<CommitResponse> commitWithFeatures(
-      CommitRequest request, Metadata headers, RequestContext context) {
-    return sendCall(
-            commitChannel, TablesGrpc.getCommitWithFeaturesMethod(), request, headers, context)
+    return sendCall(commitChannel, selectCommitMethod(declared), declared, headers, context)
         .exceptionallyCompose(
             failure ->
                 failedFuture(
                     Status.fromThrowable(failure).getCode() == Status.Code.UNIMPLEMENTED
-                        ? TableFormats.createOutdatedServerException(request)
+                            && !selectCommitMethod(declared).equals(TablesGrpc.getCommitMethod())
+                        ? TableFormats.createOutdatedServerException(declared)
                         : failure));
+  }
+
+  /** Returns a method that a server lacks if it would ignore a requirement of {@code request}. */
+  private static MethodDescriptor<CommitRequest, CommitResponse> selectCommitMethod(
+      CommitRequest request) {
+    if (request.getRequiredFeaturesCount() > 0) {
+      return TablesGrpc.getCommitWithFeaturesMethod();
+    }
+    return request.hasRequiredDefinitionVersion()
+        ? TablesGrpc.getCommitConditionallyMethod()
+        : TablesGrpc.getCommitMethod();
   }
 
   @Override

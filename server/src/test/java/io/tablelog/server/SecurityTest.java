@@ -42,7 +42,6 @@ import io.tablelog.server.access.TokenFile;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
-import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -148,10 +147,22 @@ class SecurityTest extends ServerFixture {
 
   @Test
   void commitsNothingWithARevokedTokenWhileNoServerRuns() throws Exception {
-    long version = appendAfterRevocation(store, Duration.ofMinutes(2));
+    long version = appendAfterRevocation(configureDefaults("stream"));
 
-    KnownBugs.expectFailure(
-        "known-k32-revoked-token-commits-in-fallback", () -> assertThat(version).isEqualTo(2));
+    assertThat(version).isEqualTo(2);
+  }
+
+  @Test
+  void renewsTheLeaseOfAClientWithATokenWhileNoServerRuns() {
+    Table table = closeLater(configureDefaults("stream").build()).loadTable(TABLE);
+    long leaseId = table.openLease(Duration.ofHours(1)).getId();
+    server.close();
+    Table direct = closeLater(Catalog.builder().setObjectStore(store).build()).loadTable(TABLE);
+    long sequence = direct.getSnapshot().getLogSequence();
+
+    table.renewLease(leaseId);
+
+    assertThat(direct.getSnapshot().getLogSequence()).isGreaterThan(sequence);
   }
 
   @Test
@@ -163,7 +174,8 @@ class SecurityTest extends ServerFixture {
                     && !key.matches("[^/]+/(data|metadata)/.*"),
             new StorageException("PUT failed", "HTTP 403 AccessDenied", false, null));
 
-    assertThat(appendAfterRevocation(role, Duration.ofSeconds(20))).isEqualTo(2);
+    assertThat(appendAfterRevocation(configureFallback("stream").setObjectStore(role)))
+        .isEqualTo(2);
   }
 
   @ParameterizedTest
@@ -503,15 +515,9 @@ class SecurityTest extends ServerFixture {
   /**
    * Appends before and after the token is revoked and the server stops. Returns the head version.
    */
-  private long appendAfterRevocation(ObjectStore clientStore, Duration requestTimeout)
-      throws Exception {
+  private long appendAfterRevocation(CatalogBuilder client) throws Exception {
     Table table =
-        closeLater(
-                configureFallback("stream")
-                    .setObjectStore(clientStore)
-                    .setRequestTimeout(requestTimeout)
-                    .build())
-            .loadTable(TABLE);
+        closeLater(client.setRequestTimeout(Duration.ofSeconds(20)).build()).loadTable(TABLE);
     DurableLease lease = table.openLease(Duration.ofHours(1));
     table.commitFiles(List.of(uploadFile(table, lease)), BatchId.of("writer", 1));
     List<DataFile> files = List.of(uploadFile(table, table.openLease(Duration.ofHours(1))));
@@ -572,6 +578,14 @@ class SecurityTest extends ServerFixture {
 
   private Catalog openAs(String principal) {
     return closeLater(configureFallback(principal).setDirectFallback(false).build());
+  }
+
+  private CatalogBuilder configureDefaults(String principal) {
+    return Catalog.builder()
+        .setObjectStore(store)
+        .setServers(List.of(server.getAddress()))
+        .setTrustedCertificates(tls.certificateChain())
+        .setToken(principal + "-secret");
   }
 
   private CatalogBuilder configureFallback(String principal) {

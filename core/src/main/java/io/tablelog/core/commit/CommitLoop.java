@@ -27,7 +27,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -60,7 +59,6 @@ public final class CommitLoop {
   private final Pacing pacing;
   private final InboxReader inboxReader;
   private final InboxWriter inboxWriter;
-  private final YieldRequests yieldRequests;
   private final CommitAdmission admission;
   private List<Entry> entriesInFlight = List.of();
   private boolean roundRunning;
@@ -96,7 +94,6 @@ public final class CommitLoop {
     this.inboxReader =
         new InboxReader(store, follower, log, pacing, scheduler, loop, this::startCommit);
     this.inboxWriter = new InboxWriter(store, scheduler);
-    this.yieldRequests = new YieldRequests(store, probe, scheduler);
     this.admission =
         new CommitAdmission(
             follower,
@@ -163,11 +160,7 @@ public final class CommitLoop {
       pacing.recordIdle();
       return;
     }
-    Optional<CompletableFuture<Void>> pause =
-        yieldRequests.startPause(follower.getState().getSequence());
-    if (pause.isPresent()) {
-      continueRound(pause.get(), List.of(), unused -> startRound());
-    } else if (pacing.needsProbe(follower.getState().position()) || probe.mayMissGap()) {
+    if (pacing.needsProbe(follower.getState().position()) || probe.mayMissGap()) {
       Duration backoff = pacing.drawBackoff();
       CompletableFuture<Void> waited =
           backoff.isZero() ? completedFuture(null) : scheduler.completeAfter(backoff);
@@ -358,10 +351,6 @@ public final class CommitLoop {
     if (file.body().getAttemptId().equals(attemptId)) {
       pacing.recordWin(file.getSequence());
       inboxReader.recordWin(file.body().getInboxOffer());
-      // The first release can write only to a table that has no format in its header.
-      if (pacing.isServer() && !queue.isEmpty() && !follower.getState().getHeader().hasFormat()) {
-        yieldRequests.recordWin();
-      }
       probe.recordConfirmation(startNanos);
       decided.forEach(one -> inboxWriter.suspendCopy(one.pending(), one.answer()));
       scheduler.execute(

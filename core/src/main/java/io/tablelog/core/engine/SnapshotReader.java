@@ -130,7 +130,26 @@ final class SnapshotReader {
               }
               return log.readFile(sequence);
             })
+        .thenCompose(file -> requireArrivedBy(file, timestampMs))
         .thenCompose(file -> requireUnambiguous(file, timestampMs));
+  }
+
+  private CompletableFuture<LogFile> requireArrivedBy(LogFile found, long timestampMs) {
+    return TimeSearch.findLaterArrival(follower.getStore(), found, timestampMs)
+        .thenApply(
+            arrival -> {
+              if (arrival.isPresent()) {
+                throw new ServiceException(
+                    ServiceException.Code.VERSION_UNAVAILABLE,
+                    "The time %s is ambiguous, because a writer was paused or a clock was wrong: the log has version %d at %s, but the store received it at %s. Select a version by its number"
+                        .formatted(
+                            Instant.ofEpochMilli(timestampMs),
+                            found.body().getVersion(),
+                            Instant.ofEpochMilli(found.body().getTimestampMs()),
+                            arrival.get()));
+              }
+              return found;
+            });
   }
 
   private CompletableFuture<Long> requireUnambiguous(LogFile found, long timestampMs) {

@@ -49,12 +49,16 @@ public final class TableFormats {
         .build();
   }
 
-  /** Returns the failure of a request whose committer lacks one of its required features. */
+  /** Returns the failure of a request whose committer cannot enforce one of its requirements. */
   public static ServiceException createOutdatedServerException(CommitRequest request) {
     return new ServiceException(
         ServiceException.Code.INVALID_REQUEST,
-        "This commit needs features=%s, but a server of table %s lacks one of them; upgrade all servers first"
-            .formatted(request.getRequiredFeaturesList(), request.getTable()));
+        "This commit needs %s, which a server of table %s lacks; upgrade all servers first"
+            .formatted(
+                request.getRequiredFeaturesCount() > 0
+                    ? "features=" + request.getRequiredFeaturesList()
+                    : "an atomic definition check",
+                request.getTable()));
   }
 
   /** Throws a {@link ServiceException} unless this release may write to and clean the table. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StoredObject;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,9 @@ import java.util.stream.LongStream;
  */
 public final class TimeSearch {
   private static final int FAN_OUT = 16;
+
+  /** A writer's clock may be this far behind the store's, including the time of its PUT. */
+  private static final long MAX_CLOCK_LAG_MS = 60_000;
 
   private final LogReader log;
   private final long timestampMs;
@@ -55,20 +59,51 @@ public final class TimeSearch {
             });
   }
 
-  private static CompletableFuture<Optional<LogFile>> checkRunEnd(
-      LogReader log, ObjectStore store, long sequence, long timestampMs) {
+  /**
+   * Returns when the store received {@code file}, if that was after {@code timestampMs} and
+   * contradicts its timestamp. If the first object arrived after that time too, the table may be a
+   * copy, whose modification times prove nothing.
+   */
+  public static CompletableFuture<Optional<Instant>> findLaterArrival(
+      ObjectStore store, LogFile file, long timestampMs) {
+    return readStored(store, file.getSequence())
+        .thenCompose(
+            stored -> {
+              long arrivalMs =
+                  getArrivalMs(LogFile.decodeBytes(file.getSequence(), stored.bytes()), stored);
+              if (arrivalMs
+                  <= Math.max(timestampMs, file.body().getTimestampMs() + MAX_CLOCK_LAG_MS)) {
+                return completedFuture(Optional.empty());
+              }
+              return readStored(store, 1)
+                  .thenApply(
+                      first ->
+                          first.lastModified().toEpochMilli() > timestampMs
+                              ? Optional.empty()
+                              : Optional.of(Instant.ofEpochMilli(arrivalMs)));
+            });
+  }
+
+  private static CompletableFuture<StoredObject> readStored(ObjectStore store, long sequence) {
     return store
         .getObject(LogFile.getKey(sequence))
+        .thenApply(
+            found -> found.orElseThrow(() -> CorruptLogException.createForMissingObject(sequence)));
+  }
+
+  private static long getArrivalMs(LogFile file, StoredObject stored) {
+    return file.body().hasRedaction()
+        ? file.body().getRedaction().getOriginalModifiedMs()
+        : stored.lastModified().toEpochMilli();
+  }
+
+  private static CompletableFuture<Optional<LogFile>> checkRunEnd(
+      LogReader log, ObjectStore store, long sequence, long timestampMs) {
+    return readStored(store, sequence)
         .thenCompose(
-            found -> {
-              StoredObject stored =
-                  found.orElseThrow(() -> CorruptLogException.createForMissingObject(sequence));
+            stored -> {
               LogFile file = LogFile.decodeBytes(sequence, stored.bytes());
-              long storedMs =
-                  file.body().hasRedaction()
-                      ? file.body().getRedaction().getOriginalModifiedMs()
-                      : stored.lastModified().toEpochMilli();
-              if (storedMs <= timestampMs) {
+              if (getArrivalMs(file, stored) <= timestampMs) {
                 return completedFuture(Optional.empty());
               }
               return file.body().getTimestampMs() > timestampMs

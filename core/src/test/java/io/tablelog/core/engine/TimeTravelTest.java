@@ -4,11 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import io.tablelog.core.format.BatchKey;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.storage.MemoryObjectStore;
+import io.tablelog.storage.ObjectStore;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,7 +89,53 @@ class TimeTravelTest {
         .isEqualTo(1 + slowCommitCount);
   }
 
+  @Test
+  void refusesATimeBeforeTheStoreReceivedACommitOfAnIdleTable() {
+    Instant createdTime = Instant.parse("2025-01-01T00:00:00Z");
+    AtomicReference<Instant> storeTime = new AtomicReference<>(createdTime);
+    ObjectStore store = new MemoryObjectStore(storeTime::get);
+    wallTime = createdTime;
+    CommitRequest.Builder creation = CommitRequest.newBuilder().setTable(TestTable.NAME);
+    creation
+        .getRecordBuilder()
+        .getEntryBuilder()
+        .setBatch(BatchKey.newBuilder().setWriterId("creator"))
+        .setCreate(TableDefinition.parseText("id bigint").toProto());
+    startWriter(store).submitCommit(creation.build()).join();
+    storeTime.set(createdTime.plusSeconds(7200));
+    wallTime = createdTime.plusSeconds(3600);
+    TableEngine engine = startWriter(store);
+    engine.submitCommit(table.createAppend("writer", 1, List.of()).build()).join();
+
+    assertThatThrownBy(() -> readVersionAt(engine, createdTime.plusSeconds(5400)))
+        .hasMessageContaining("is ambiguous");
+    assertThat(readVersionAt(engine, createdTime.plusSeconds(1800))).isEqualTo(1);
+    assertThat(readVersionAt(engine, storeTime.get())).isEqualTo(2);
+
+    // A copy of the table has later modification times in all objects.
+    storeTime.set(createdTime.plusSeconds(86_400));
+    for (long sequence = 1; sequence <= 2; sequence++) {
+      String key = LogFile.getKey(sequence);
+      engine
+          .getStore()
+          .putObject(key, engine.getStore().getObject(key).join().orElseThrow().bytes())
+          .join();
+    }
+    assertThat(readVersionAt(engine, createdTime.plusSeconds(9000))).isEqualTo(2);
+  }
+
+  private static long readVersionAt(TableEngine engine, Instant time) {
+    return engine
+        .readSnapshot(ReadRequest.newBuilder().setTimestampMs(time.toEpochMilli()).build())
+        .join()
+        .getVersion();
+  }
+
   private TableEngine startWriter() {
+    return startWriter(table.store);
+  }
+
+  private TableEngine startWriter(ObjectStore store) {
     Scheduler scheduler =
         Reflection.newProxy(
             Scheduler.class,
@@ -90,7 +143,7 @@ class TimeTravelTest {
                 method.getName().equals("getWallTime")
                     ? wallTime
                     : method.invoke(SystemScheduler.getInstance(), arguments));
-    return new EnginePool(table.store, scheduler, EngineSettings.createDefault())
+    return new EnginePool(store, scheduler, EngineSettings.createDefault())
         .getEngine(TestTable.NAME);
   }
 }

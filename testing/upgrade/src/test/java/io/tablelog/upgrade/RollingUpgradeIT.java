@@ -21,6 +21,17 @@ class RollingUpgradeIT extends UpgradeFixture {
   private final Map<String, JavaProcess> streamsByWriterId = new LinkedHashMap<>();
 
   @Test
+  void refusesAServerThatCannotCheckTheDefinition() throws Exception {
+    List<String> servers = allocateAddresses(1);
+    startServer(getOldRelease(), servers, 0);
+    List<String> append = List.of("append", TABLE, writeRows("1,a"), "--no-batch-id");
+
+    assertThat(startCommand(NEW, servers, append).awaitFailure())
+        .contains("upgrade all servers first");
+    assertRows(NEW, servers, "0:a:1");
+  }
+
+  @Test
   void commitsEveryBatchOnceWithoutAFailedAppend() throws Exception {
     List<String> servers = allocateAddresses(3);
     List<JavaProcess> oldServers = new ArrayList<>();
@@ -29,7 +40,6 @@ class RollingUpgradeIT extends UpgradeFixture {
     }
     streamsByWriterId.put("old-1", startClient(getOldRelease(), servers, "stream", "old-1"));
     streamsByWriterId.put("old-2", startClient(getOldRelease(), servers, "stream", "old-2"));
-    streamsByWriterId.put("new", startClient(NEW, servers, "stream", "new"));
     awaitProgress();
 
     for (int index = 0; index < servers.size(); index++) {
@@ -39,6 +49,8 @@ class RollingUpgradeIT extends UpgradeFixture {
       runCommand(getOldRelease(), servers, "compact", TABLE);
       awaitProgress();
     }
+    streamsByWriterId.put("new", startClient(NEW, servers, "stream", "new"));
+    awaitProgress();
     runCommand(NEW, servers, "upgrade", TABLE);
     awaitProgress();
     runCommand(NEW, servers, "compact", TABLE);

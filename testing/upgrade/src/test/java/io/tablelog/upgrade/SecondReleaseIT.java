@@ -17,7 +17,7 @@ class SecondReleaseIT extends RollingUpgradeIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"SECOND, NEW", "NEW, SECOND"})
+  @CsvSource("SECOND, NEW")
   void runsEveryJobAndStaysUsableForBothReleases(Release client, Release server) throws Exception {
     List<String> servers = allocateAddresses(1);
     JavaProcess serverProcess = startServer(server, servers, 0);

@@ -165,7 +165,7 @@ final class Operations {
                     .node()
                     .completeAfter(
                         loop.drawDuration(tick.multipliedBy(loop.drawChance(0.2) ? 15 : 1)))
-                    .thenCompose(unused -> commitFiles(files, batch))
+                    .thenCompose(unused -> commitFiles(files, batch, DefinitionCheck.NONE))
                     .thenCompose(unused -> commitFiles(files, otherBatch)));
   }
 
