@@ -7,11 +7,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Reads and runs the examples of the manual. */
 public final class Examples {
-  public static final Path REPOSITORY = Path.of("../..");
+  public static final Path REPOSITORY =
+      Stream.iterate(Path.of("").toAbsolutePath(), Objects::nonNull, Path::getParent)
+          .filter(directory -> Files.exists(directory.resolve("mvnw")))
+          .findFirst()
+          .orElseThrow();
 
   private Examples() {}
 

@@ -16,7 +16,10 @@ public record SecureServer(Process process, String address, Path certificate)
   public static SecureServer startServer(Path directory) throws IOException {
     Path log = directory.resolve("server.log");
     Process process =
-        new ProcessBuilder("run-secure-server", directory.toString(), TOKEN)
+        new ProcessBuilder(
+                Examples.REPOSITORY.resolve("testing/test-support/run-secure-server").toString(),
+                directory.toString(),
+                TOKEN)
             .redirectError(log.toFile())
             .start();
     String address = process.inputReader(UTF_8).readLine();
