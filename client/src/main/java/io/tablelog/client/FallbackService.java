@@ -3,6 +3,7 @@ package io.tablelog.client;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tablelog.core.message.CallerRights;
+import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.message.TokenPrincipals;
 import io.tablelog.core.routing.ServerConnection;
@@ -52,7 +53,7 @@ final class FallbackService implements TableService {
                 "No server is reachable, and none has confirmed this client's rights on table "
                     + request.getTable());
           }
-          if (onlyRenewsLeases && request.getRequestClass() != RequestClass.RENEWAL) {
+          if (onlyRenewsLeases && !isPartOfRenewal(request)) {
             throw new ServiceException(
                 ServiceException.Code.SERVER_UNAVAILABLE,
                 "No server is reachable to check this client's token for table %s; enable direct fallback to rely on the rights that a server last reported"
@@ -73,6 +74,13 @@ final class FallbackService implements TableService {
                           ? failure.withCode(ServiceException.Code.STORAGE_UNAVAILABLE)
                           : failure));
         });
+  }
+
+  /** A renewal by lease id first reads the table's description, to detect a drop. */
+  private static boolean isPartOfRenewal(TableRequest<?> request) {
+    return request.message() instanceof ReadRequest read
+        ? !read.hasPredicate() && !read.hasStatisticsLookup() && !read.getIncludesLeases()
+        : request.getRequestClass() == RequestClass.RENEWAL;
   }
 
   /** Reports the rights in the description of a table, as a server does. */

@@ -165,12 +165,13 @@ final class Operations {
                     .node()
                     .completeAfter(
                         loop.drawDuration(tick.multipliedBy(loop.drawChance(0.2) ? 15 : 1)))
-                    .thenCompose(unused -> commitFiles(files, batch, DefinitionCheck.NONE))
+                    .thenCompose(unused -> commitFiles(files, batch))
                     .thenCompose(unused -> commitFiles(files, otherBatch)));
   }
 
   private CompletableFuture<?> commitFiles(List<DataFile> files, BatchId batch) {
-    return table.checkCommit(batch, null, true, () -> table.table.commitFiles(files, batch));
+    return table.checkCommit(
+        batch, null, true, () -> table.table.commitFiles(files, batch, DefinitionCheck.NONE));
   }
 
   /** Removes a file that an earlier plan returned, and that may be gone by now. */
