@@ -7,7 +7,6 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Transaction;
-import io.tablelog.testing.KnownBugs;
 import io.tablelog.testing.ObjectText;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -45,7 +44,7 @@ class PurgeCommandTest {
   }
 
   @Test
-  void namesAStandaloneExportAndKeepsIt() throws Exception {
+  void deletesAStandaloneExportOnlyOnRequest() throws Exception {
     Path manifest =
         Files.createDirectories(warehouse.resolve("t/iceberg/metadata")).resolve("0.avro");
     Files.writeString(manifest, "FIRST");
@@ -54,12 +53,14 @@ class PurgeCommandTest {
       assertThat(runner.runFailure(1, "purge", "t", retention)).contains("t/iceberg", "incomplete");
     }
 
-    KnownBugs.expectFailure(
-        "iceberg-standalone-export-survives-purge",
-        () -> assertThat(ObjectText.findFiles(warehouse, "FIRST")).isEmpty());
+    assertThat(runner.runFailure(2, "purge", "t", "--version=99", "--delete-standalone-export"))
+        .contains("version=99");
     assertThat(manifest).exists();
-    Files.delete(manifest);
-    assertThat(runner.runJson("purge", "t", "--retention=0s").get("delays")).isEmpty();
+
+    JsonNode result = runner.runJson("purge", "t", "--retention=0s", "--delete-standalone-export");
+    assertThat(result.get("complete").asBoolean()).isTrue();
+    assertThat(result.get("delays")).isEmpty();
+    assertThat(ObjectText.findFiles(warehouse, "FIRST")).isEmpty();
   }
 
   @Test

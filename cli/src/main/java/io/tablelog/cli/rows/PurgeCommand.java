@@ -59,6 +59,12 @@ public final class PurgeCommand extends EngineCommand {
       description = "As for cleanup. The command waits for a retention of up to 1m.")
   private Optional<Duration> retention = Optional.empty();
 
+  @Option(
+      names = "--delete-standalone-export",
+      description =
+          "Also delete TABLE/iceberg/. This destroys a table that another catalog has registered from it.")
+  private boolean deletesStandaloneExport;
+
   @Override
   SqlDialect getDialect() {
     return dialect.getDialect();
@@ -79,6 +85,14 @@ public final class PurgeCommand extends EngineCommand {
           version == null
               ? worker.purgeTable(tableName, filter, options)
               : worker.resumePurge(tableName, version, filter, options);
+      // This follows a first purge, so that a refused option deletes nothing.
+      if (deletesStandaloneExport
+          && result.delays().stream()
+              .anyMatch(delay -> delay.cause() == ErasureDelay.Cause.STANDALONE_EXPORT)) {
+        worker.deleteStandaloneExports(tableName);
+        getConsole().printMessage(describeResult(result) + " Deleted the standalone export.");
+        result = worker.resumePurge(tableName, result.version(), filter, options);
+      }
     }
     result.delays().forEach(delay -> getConsole().printMessage("warning: " + delay.message()));
     printResult(result, describeResult(result));

@@ -127,6 +127,14 @@ public final class MaintenanceWorker implements AutoCloseable {
         .runPurge(priorityFilter);
   }
 
+  /**
+   * Deletes the standalone Iceberg exports of table {@code name}, which keep a purge incomplete.
+   * That destroys any table that another catalog has registered from them.
+   */
+  public void deleteStandaloneExports(String name) {
+    new StandaloneExports(catalog.getObjectStore()).deleteExports(name);
+  }
+
   /** Maintains the tables in the background until {@link #close}. Failed work is repeated. */
   public void startMaintenance() {
     var unused =

@@ -18,7 +18,6 @@ import io.tablelog.core.cleanup.ErasureBacklog;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
-import io.tablelog.core.state.ExportKeys;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionResult;
@@ -27,8 +26,6 @@ import io.tablelog.jobs.compaction.Compactor;
 import io.tablelog.jobs.compaction.DroppedColumnSearch;
 import io.tablelog.jobs.compaction.IncompleteCompactionException;
 import io.tablelog.parquet.store.FileStores;
-import io.tablelog.parquet.store.Transfers;
-import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.time.Instant;
@@ -277,7 +274,8 @@ final class PurgeJob {
 
   private PurgeResult createResult(
       DeletedValues values, boolean isErased, @Nullable Instant retainedUntil) {
-    Optional<ErasureDelay> standaloneExport = findStandaloneExport();
+    Optional<ErasureDelay> standaloneExport =
+        new StandaloneExports(catalog.getObjectStore()).findDelay(name);
     return new PurgeResult(
         isErased && standaloneExport.isEmpty(),
         version,
@@ -290,19 +288,5 @@ final class PurgeJob {
                 catalog.describeImportedFiles(name, values).stream(),
                 standaloneExport.stream())
             .toList());
-  }
-
-  private Optional<ErasureDelay> findStandaloneExport() {
-    ObjectStore store = catalog.getObjectStore();
-    String prefix = name + "/" + ExportKeys.STANDALONE_PREFIX;
-    if (Transfers.awaitResult(store.listObjects(prefix, "")).objects().isEmpty()) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        new ErasureDelay(
-            ErasureDelay.Cause.STANDALONE_EXPORT,
-            0,
-            "The standalone Iceberg export in %s may hold values of the deleted rows; delete that directory, unless another catalog uses it"
-                .formatted(store.getLocation(prefix))));
   }
 }
