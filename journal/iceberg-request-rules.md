@@ -48,3 +48,8 @@ An ordinary export names an unwritable data location, which also stops a refused
 
 A load at minute 59 and one at minute 128 both renewed the same lease, which then lasted until minute 198. A lease that pins a superseded
 version is no longer renewed after 70 minutes. Such a late load waits for a full export.
+
+## The table's UUID
+
+It derives from the table's location and incarnation, so it changes if the warehouse moves. A random UUID in the definition was rejected: an earlier release drops unknown fields when it alters a table,
+which would change the UUID in place, unless every new table had a writer feature.

@@ -17,13 +17,13 @@ The log records neither a file's profile nor the release that wrote it.
 
 | Option | Judgement |
 |---|---|
-| Select server planning for every table with an import or a floating-point column | It needs no read. But Trino obeys the same setting, sends the same headers as Spark, and fails on a planned delete file, which has no sequence number. |
+| Select server planning for every table with an import or a floating-point column | It needs no read. But it cannot find two-level lists, and a server plan has no `_last_updated_sequence_number`, and fails for time travel by a renamed column. We also expected Trino to fail on planned delete files, which was wrong: Trino 483 ignores the setting. |
 | Record the profile as a file attribute | It needs a format feature, and says nothing about existing files. |
 | Read every candidate file | A first load would read 5 million footers, and the floating-point columns of an import. |
 | Keep the findings in a server's memory | Each restart would scan the index before its first load. |
 | Read a bounded sample when a manifest is written, and store the finding with it | Chosen. Removals, restores and time travel then need no code. It is complete up to 10,000 files and 4 GiB. |
 
-Milliseconds and list layouts are properties of a writer, so one footer for each manifest finds them in most larger imports. A rare NaN can escape the sample. `--in-place` therefore also sets a table property,
-which an operator can set for an older import. The cost of the sample at 5 million files was not measured.
+Milliseconds and list layouts are properties of a writer, so one footer for each manifest finds them in most larger imports. A rare NaN can escape the sample, so a skipped imported file selects server planning too.
+`--in-place` also sets a table property, which refuses the clients that lack server planning at any size. A `-0.0` that an earlier release wrote to a large table can still escape, unless an operator sets that property. The cost of the sample at 5 million files was not measured.
 
 Only clients that send Iceberg's Java `X-Client-Version` are restricted, so the refusal no longer breaks pyiceberg, which was the reason against it.

@@ -8,16 +8,21 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import io.tablelog.client.DurableLease;
 import io.tablelog.client.Table;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.importing.ImportMode;
+import io.tablelog.parquet.deletion.DeletionVectorWriter;
+import io.tablelog.parquet.format.ParquetFooter;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -43,6 +48,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Import refuses a file, or every reader returns the values that its writer meant. */
 @ExtendWith(Engines.Resolver.class)
@@ -196,6 +202,31 @@ class ForeignFilesTest {
     engines.importUnchecked(table, path);
 
     assertIcebergLoadNeedsCompaction(table, List.of(Rows.createRow(expected)));
+  }
+
+  @Test
+  void importsFileWithDeletionVector() throws IOException {
+    Table table = engines.createTable("v int");
+    Path path = new ForeignFile("optional int32 v;", 7, 8).writeFile(directory);
+    DataFile file =
+        ParquetFooter.readFile(path)
+            .describeFile(table.getDefinition(), false)
+            .setPath(path.toString())
+            .build();
+    try (DurableLease lease = table.openLease(Duration.ofHours(1))) {
+      DeletionVectorWriter vectors =
+          new DeletionVectorWriter(
+              table.getObjectStore(), lease.createFileAllocator()::allocateVectorPath);
+      DataFile imported =
+          file.withDeletionVector(vectors.addVector(file, RoaringBitmap.bitmapOf(0), 1));
+      vectors.uploadVectors().join();
+      table.importFiles(directory.toString(), List.of(imported));
+    }
+
+    engines.assertRows(
+        table,
+        List.of(Rows.createRow(8)),
+        List.of(engines.javaApi, engines.commandLine, engines.spark));
   }
 
   @Test

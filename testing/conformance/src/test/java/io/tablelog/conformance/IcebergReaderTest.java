@@ -11,7 +11,9 @@ import io.tablelog.client.Append;
 import io.tablelog.client.Table;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.Value;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.compaction.CompactionOptions;
@@ -215,6 +217,28 @@ class IcebergReaderTest {
         .doesNotContain(misreadFile.toString());
     assertThat(engines.iceberg.loadTable(table)).isExactlyInstanceOf(BaseTable.class);
     assertThat(readFromManifests(table, file.filter)).hasSize(file.rowCount);
+  }
+
+  @Test
+  void selectsServerPlanningForImportBeyondTheInspectedSample(@TempDir Path directory)
+      throws IOException {
+    Table table = engines.createTable(MisreadCase.NAN.columns);
+    engines.importUnchecked(table, MisreadCase.NAN.writeFile(directory));
+    // The filter prunes this file, whose size leaves nearly no file in the sample.
+    try (Append append = table.beginAppend()) {
+      Value bound = Value.ofDouble(1);
+      append.addFile(
+          DataFile.builder()
+              .setPath(append.getFileAllocator().allocatePath())
+              .setByteCount(1L << 62)
+              .setRowCount(1)
+              .addStatistics(new ColumnStatistics(1, 0, 0, bound, bound))
+              .build());
+      append.commitWithoutBatchId();
+    }
+
+    assertThat(readFromManifests(table, MisreadCase.NAN.filter)).isEmpty();
+    assertThat(readRowGroups(table, MisreadCase.NAN.filter)).hasSize(3);
   }
 
   @Test

@@ -77,9 +77,13 @@ public final class MisreadFileSearch {
                     header.getByteCount() / MAX_BYTE_COUNT));
     List<Inspection> imported = new ArrayList<>();
     List<Inspection> written = new ArrayList<>();
+    MisreadFile.Builder skipped = MisreadFile.newBuilder();
     for (DataFile file : files) {
       boolean isSampled = file.getPhysicalPath().hashCode() % sampleInterval == 0;
       if (file.findUpload() == null) {
+        if (!isSampled) {
+          skipped.setSeverity(MisreadFile.Severity.UNINSPECTED);
+        }
         if (isSampled || imported.isEmpty()) {
           imported.add(new Inspection(file, isSampled));
         }
@@ -88,7 +92,10 @@ public final class MisreadFileSearch {
       }
     }
     return MisreadFiles.findMostSevere(
-        Stream.of(inspectImportedFiles(imported, tableStore), inspectFiles(written, tableStore)));
+        Stream.of(
+            skipped.build(),
+            inspectImportedFiles(imported, tableStore),
+            inspectFiles(written, tableStore)));
   }
 
   /** A server may lack access to files that its clients can read. */

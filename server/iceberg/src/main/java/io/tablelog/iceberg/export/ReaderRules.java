@@ -2,6 +2,7 @@ package io.tablelog.iceberg.export;
 
 import io.tablelog.core.format.MisreadFile;
 import io.tablelog.iceberg.metadata.LoadResponse;
+import io.tablelog.iceberg.metadata.MisreadFiles;
 import java.util.regex.Pattern;
 
 /** Keeps Iceberg's Java reader from returning wrong rows of a {@link MisreadFile}. */
@@ -27,11 +28,14 @@ public final class ReaderRules {
         || !clientVersion.startsWith(JAVA_CLIENT_PREFIX)) {
       return response;
     }
-    if (file.getSeverity() == MisreadFile.Severity.FILTERED_READS
+    if (file.getSeverityValue() <= MisreadFile.Severity.FILTERED_READS_VALUE
         && CLIENTS_WITH_SERVER_PLANNING.matcher(clientVersion).lookingAt()) {
       return response.selectServerPlanning();
     }
-    throw createRefusal(file);
+    if (MisreadFiles.isConfirmed(file)) {
+      throw createRefusal(file);
+    }
+    return response;
   }
 
   static IllegalArgumentException createRefusal(MisreadFile file) {

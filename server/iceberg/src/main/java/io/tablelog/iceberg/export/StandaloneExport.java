@@ -63,7 +63,7 @@ public final class StandaloneExport {
                   .misreadFiles()
                   .searchFiles(page.files(), table.getEngine().getStore(), definition, header),
               definition);
-      if (file.getSeverity() != MisreadFile.Severity.NONE) {
+      if (MisreadFiles.isConfirmed(file)) {
         throw ReaderRules.createRefusal(file);
       }
       token = page.resumeToken();

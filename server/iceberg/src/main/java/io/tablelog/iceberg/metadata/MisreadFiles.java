@@ -11,6 +11,11 @@ import java.util.stream.Stream;
 public final class MisreadFiles {
   private MisreadFiles() {}
 
+  /** Returns whether {@code file} is a reason to refuse a reader that plans from manifests. */
+  public static boolean isConfirmed(MisreadFile file) {
+    return file.getSeverityValue() > MisreadFile.Severity.UNINSPECTED_VALUE;
+  }
+
   /** Returns the default instance if there are no {@code files}. */
   public static MisreadFile findMostSevere(Stream<MisreadFile> files) {
     return files
@@ -20,7 +25,7 @@ public final class MisreadFiles {
 
   /** Returns {@code found}, or else the finding that a property of {@code definition} declares. */
   public static MisreadFile applyProperty(MisreadFile found, TableDefinition definition) {
-    return found.getSeverity() == MisreadFile.Severity.NONE
+    return !isConfirmed(found)
             && "true".equals(definition.getProperties().get(ICEBERG_SERVER_PLANNING))
         ? MisreadFile.newBuilder()
             .setSeverity(MisreadFile.Severity.FILTERED_READS)

@@ -73,7 +73,7 @@ public final class ScanPlanner {
         || head.getDefinition().getRetiredNamesList().stream()
             .anyMatch(retired -> isReused(retired, schema))) {
       throw new UnsupportedPlanException(
-          "A plan of table %s needs 'snapshot-id', because the table or a column has the name of an earlier one. Call useSnapshot, or set scan-planning-mode=client"
+          "A plan of table %s needs 'snapshot-id', because the table or a column has the name of an earlier one. Call useSnapshot, or plan from manifests"
               .formatted(name));
     }
   }
