@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
+import io.tablelog.core.schema.TableProperties;
 import io.tablelog.parquet.write.TableWriter;
 import java.nio.ByteBuffer;
 import java.util.UUID;
@@ -106,6 +107,10 @@ final class CommittingSink extends TablelogSink
     hasPeriodicCheckpoints =
         !isBatchMode
             && results.getExecutionEnvironment().getCheckpointConfig().isCheckpointingEnabled();
+    if (!hasPeriodicCheckpoints && settings.writerId() == null) {
+      // The table would take this run's random writer id for a name that a rerun repeats.
+      TableProperties.checkBatchIdOptional(settings.definition().toProto());
+    }
     if (needsWriterIdSuffix) {
       settings = writerIds.assignWriterId(settings);
       needsWriterIdSuffix = false;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.Catalog;
+import io.tablelog.core.schema.SchemaChange;
 import java.util.Map;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.functions.RichMapFunction;
@@ -157,6 +158,18 @@ class RerunTest extends SequenceJobFixture {
     runWithCheckpoints(createSink(), 8, 2);
 
     assertIdsBelow(12);
+  }
+
+  @Test
+  void refusesAJobThatCommitsOnceWithoutAWriterIdIfTheTableRequiresOne() throws Exception {
+    table.alterTable(SchemaChange.setProperty("require-batch-id", "true"));
+    assertThatThrownBy(() -> SequenceJob.startJob(createSink(), Map.of()).finishJob())
+        .hasStackTraceContaining("require-batch-id");
+
+    SequenceJob.startJob(createSink().setWriterId("load"), Map.of()).finishJob();
+    runWithCheckpoints(createSink(), SequenceJob.ROW_COUNT, 2);
+
+    assertIdsBelow(SequenceJob.ROW_COUNT + 4);
   }
 
   @Test

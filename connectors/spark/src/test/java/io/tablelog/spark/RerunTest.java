@@ -280,4 +280,22 @@ class RerunTest extends SparkFixture {
     runBatch(1, "INSERT INTO t SELECT * FROM t VERSION AS OF 99");
     assertLastCommit(2, true);
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO strict VALUES (2)",
+        "UPDATE strict SET id = id + 1",
+        "DELETE FROM strict",
+        "TRUNCATE TABLE strict",
+        "REPLACE TABLE strict AS SELECT 'a' AS p"
+      })
+  void refusesAStatementWithoutABatchIdIfTheTableRequiresOne(String statement) {
+    runSql("CREATE TABLE strict TBLPROPERTIES ('require-batch-id' = 'true') AS SELECT 1L AS id");
+    long version = getVersion("strict");
+    assertThatThrownBy(() -> runSql(statement)).hasMessageContaining("require-batch-id");
+    assertThat(getVersion("strict")).isEqualTo(version);
+    runSql("SET spark.tablelog.writerId=job", "SET spark.tablelog.batchNumber=1", statement);
+    assertThat(getVersion("strict")).isGreaterThan(version);
+  }
 }

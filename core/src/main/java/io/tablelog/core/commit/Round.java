@@ -223,6 +223,7 @@ final class Round {
   private @Nullable Decision checkRules(PendingCommit pending, LoadedCommit commit) {
     try {
       FormatRules.checkCommit(pending.request, commit, transition.getHeader());
+      BatchIdRule.checkEntry(commit.record().getEntry(), transition.getHeader());
       LeaseAccess.checkAccess(pending.request, commit.record(), transition);
       Refusal refusal =
           RecordRules.checkRequest(pending.request, commit, transition, state.getSequence());

@@ -33,6 +33,9 @@ public final class TableProperties {
   /** With the value "false", workers rewrite files only to meet the erasure deadline. */
   public static final String MAINTENANCE = "maintenance";
 
+  /** With the value "true", each commit that changes rows must name its batch. */
+  public static final String REQUIRE_BATCH_ID = "require-batch-id";
+
   /** With the value "true", Iceberg's Java clients must plan their scans on the server. */
   public static final String ICEBERG_SERVER_PLANNING = "iceberg.server-planning";
 
@@ -63,6 +66,20 @@ public final class TableProperties {
   /** Returns whether workers compact the table's files. */
   public static boolean allowsMaintenance(TableDefinition definition) {
     return !"false".equals(definition.getProperties().get(MAINTENANCE));
+  }
+
+  /**
+   * Checks a change of rows that has no batch id.
+   *
+   * @throws IllegalArgumentException if {@link #REQUIRE_BATCH_ID} forbids it
+   */
+  public static void checkBatchIdOptional(TableDefinitionProto definition) {
+    for (var property : definition.getPropertiesList()) {
+      checkArgument(
+          !(property.getKey().equals(REQUIRE_BATCH_ID) && property.getValue().equals("true")),
+          "The table has %s=true, and this write has no batch id. Give it a writer id and, except in Flink, a batch number",
+          REQUIRE_BATCH_ID);
+    }
   }
 
   /** Returns the table's {@link #TARGET_FILE_SIZE}, which is 128 MiB by default. */
@@ -135,6 +152,7 @@ public final class TableProperties {
           value);
     } else if (key.equals(DELETION_VECTORS)
         || key.equals(ICEBERG_SERVER_PLANNING)
+        || key.equals(REQUIRE_BATCH_ID)
         || key.equals(MAINTENANCE)) {
       checkArgument(
           value.equals("true") || value.equals("false"),

@@ -1,0 +1,29 @@
+package io.tablelog.core.commit;
+
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.TableHeaderOrBuilder;
+import io.tablelog.core.schema.TableProperties;
+
+/** Enforces the table property {@link TableProperties#REQUIRE_BATCH_ID}. */
+final class BatchIdRule {
+  private static final String GENERATED_PREFIX = "tablelog:";
+
+  private BatchIdRule() {}
+
+  /** Rejects {@code entry} if it changes rows without the batch id that the table requires. */
+  static void checkEntry(Entry entry, TableHeaderOrBuilder header) {
+    // The key of a group is generated even if all of its members are named.
+    if (entry.hasData()
+        && entry.getData().getKind() != DataChange.Kind.COMPACTION
+        && entry.getMembersCount() == 0) {
+      checkWriterId(entry.getBatch().getWriterId(), header);
+    }
+  }
+
+  static void checkWriterId(String writerId, TableHeaderOrBuilder header) {
+    if (writerId.startsWith(GENERATED_PREFIX)) {
+      TableProperties.checkBatchIdOptional(header.getDefinition());
+    }
+  }
+}
