@@ -2,11 +2,13 @@ package io.tablelog.flink;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Maps;
 import io.tablelog.storage.s3.ObjectStores;
 import io.tablelog.storage.s3.S3aSettings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.flink.configuration.GlobalConfiguration;
 import org.apache.flink.configuration.ReadableConfig;
 
@@ -36,6 +38,9 @@ final class FileSystemSettings {
           Map.entry("assume-role.arn", "assumed.role.arn"),
           Map.entry("assume-role.external-id", "assumed.role.external.id"),
           Map.entry("assume-role.session-name", "assumed.role.session.name"));
+
+  private static final Pattern SECRET_SETTING =
+      Pattern.compile(".*\\.(secret[.-]key|session[.-]token|proxy\\.password)");
 
   private FileSystemSettings() {}
 
@@ -78,6 +83,22 @@ final class FileSystemSettings {
         settings.isEmpty() || !ObjectStores.isS3Location(connection.warehouse()),
         "The Tablelog sink lacks the job's S3 settings %s. Call setConfiguration(environment.getConfiguration()) on its builder",
         settings.keySet());
+  }
+
+  /**
+   * Refuses a secret setting that only the sink would add to the job graph, in which Flink stores
+   * {@code configuration}.
+   */
+  static void checkNoAddedSecret(ReadableConfig configuration, TableConnection connection) {
+    Map<String, String> secrets =
+        new HashMap<>(
+            Maps.filterKeys(
+                connection.environment(), name -> SECRET_SETTING.matcher(name).matches()));
+    secrets.entrySet().removeAll(readS3aSettings(configuration).entrySet());
+    checkArgument(
+        secrets.isEmpty(),
+        "The Tablelog sink would store the secrets %s in the job graph. Use a role, the environment of the client and the task managers, or the sink's variable AWS_SECRET_ACCESS_KEY_FILE",
+        secrets.keySet());
   }
 
   /** Presto has the same option with other values, which apply only with {@code sse.enabled}. */

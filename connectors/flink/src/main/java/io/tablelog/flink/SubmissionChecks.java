@@ -23,6 +23,7 @@ final class SubmissionChecks {
     StreamExecutionEnvironment environment = input.getExecutionEnvironment();
     ReadableConfig configuration = environment.getConfiguration();
     FileSystemSettings.checkSettingsApplied(configuration, settings.connection());
+    FileSystemSettings.checkNoAddedSecret(configuration, settings.connection());
     if (isBatchMode(input)) {
       checkArgument(
           configuration.getOptional(StateRecoveryOptions.SAVEPOINT_PATH).isEmpty(),

@@ -27,6 +27,7 @@ record TableConnection(
   Catalog openCatalog(String leaseOwner) {
     Map<String, String> variables = new HashMap<>(System.getenv());
     variables.putAll(environment);
+    variables.putAll(SecretVariables.readFiles(environment));
     CatalogBuilder builder =
         Catalog.builder()
             .setWarehouse(warehouse)

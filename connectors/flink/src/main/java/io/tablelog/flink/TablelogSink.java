@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
+import io.tablelog.storage.s3.ObjectStores;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -65,7 +66,9 @@ public abstract class TablelogSink implements Sink<Row> {
     }
 
     /**
-     * Overrides {@code AWS_*} and {@code TABLELOG_*} variables. They are stored in the job graph.
+     * Overrides {@code AWS_*} and {@code TABLELOG_*} variables. They are stored in the job graph,
+     * so a token or a secret key is refused. Name a file that holds it, as in {@code
+     * TABLELOG_TOKEN_FILE}.
      */
     public Builder setEnvironment(Map<String, String> variables) {
       for (String name : variables.keySet()) {
@@ -74,6 +77,7 @@ public abstract class TablelogSink implements Sink<Row> {
             "The environment variable '%s' has no effect; expected AWS_* or TABLELOG_*, in upper case",
             name);
       }
+      SecretVariables.checkAbsent(variables);
       environment = Map.copyOf(variables);
       return this;
     }
@@ -128,12 +132,18 @@ public abstract class TablelogSink implements Sink<Row> {
       return new CommittingSink(loadSettings());
     }
 
-    SinkSettings loadSettings() {
-      Map<String, String> variables = new HashMap<>(FileSystemSettings.readInstallationSettings());
-      variables.putAll(s3aSettings);
+    TableConnection createConnection() {
+      Map<String, String> variables = new HashMap<>();
+      if (ObjectStores.isS3Location(warehouse)) {
+        variables.putAll(FileSystemSettings.readInstallationSettings());
+        variables.putAll(s3aSettings);
+      }
       variables.putAll(environment);
-      TableConnection connection =
-          new TableConnection(warehouse, tableName, servers, directFallback, variables);
+      return new TableConnection(warehouse, tableName, servers, directFallback, variables);
+    }
+
+    SinkSettings loadSettings() {
+      TableConnection connection = createConnection();
       try (Catalog catalog = connection.openCatalog(TableConnection.DEFAULT_OWNER)) {
         Table table = catalog.loadTable(tableName);
         return new SinkSettings(

@@ -1,6 +1,7 @@
 package io.tablelog.flink;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -16,7 +17,9 @@ import org.apache.flink.table.types.logical.RowType;
 
 /** The sink in Flink SQL: {@code 'connector' = 'tablelog'}. */
 public final class TablelogTableFactory implements DynamicTableSinkFactory {
-  private static final ConfigOption<String> WAREHOUSE =
+  static final String IDENTIFIER = "tablelog";
+
+  static final ConfigOption<String> WAREHOUSE =
       ConfigOptions.key("warehouse").stringType().noDefaultValue();
   private static final ConfigOption<String> TABLE =
       ConfigOptions.key("table").stringType().noDefaultValue();
@@ -37,9 +40,13 @@ public final class TablelogTableFactory implements DynamicTableSinkFactory {
   private static final ConfigOption<Boolean> ALLOW_UNDONE_BATCHES =
       ConfigOptions.key("allow-undone-batches").booleanType().defaultValue(false);
 
+  /** The options that a catalog passes to all of its tables, beside {@link #WAREHOUSE}. */
+  static final Set<ConfigOption<?>> CONNECTION_OPTIONS =
+      Set.of(SERVERS, DIRECT_FALLBACK, LEASE_TIMEOUT, ENVIRONMENT);
+
   @Override
   public String factoryIdentifier() {
-    return "tablelog";
+    return IDENTIFIER;
   }
 
   @Override
@@ -49,15 +56,9 @@ public final class TablelogTableFactory implements DynamicTableSinkFactory {
 
   @Override
   public Set<ConfigOption<?>> optionalOptions() {
-    return Set.of(
-        TABLE,
-        SERVERS,
-        DIRECT_FALLBACK,
-        WRITER_ID,
-        LEASE_TIMEOUT,
-        ENVIRONMENT,
-        ALLOW_NON_RESTORED_STATE,
-        ALLOW_UNDONE_BATCHES);
+    return Sets.union(
+        CONNECTION_OPTIONS,
+        Set.of(TABLE, WRITER_ID, ALLOW_NON_RESTORED_STATE, ALLOW_UNDONE_BATCHES));
   }
 
   @Override
@@ -77,21 +78,28 @@ public final class TablelogTableFactory implements DynamicTableSinkFactory {
     String tableName =
         options.getOptional(TABLE).orElse(context.getObjectIdentifier().getObjectName());
     TablelogSink.Builder builder =
-        TablelogSink.builder(options.get(WAREHOUSE), tableName)
-            .setServers(
-                Splitter.on(',').trimResults().omitEmptyStrings().splitToList(options.get(SERVERS)))
+        createBuilder(options, tableName)
             .setAllowNonRestoredState(options.get(ALLOW_NON_RESTORED_STATE))
             .setAllowUndoneBatches(options.get(ALLOW_UNDONE_BATCHES))
-            .setConfiguration(context.getConfiguration())
-            .setEnvironment(options.get(ENVIRONMENT))
-            .setLeaseTimeout(options.get(LEASE_TIMEOUT));
-    options.getOptional(DIRECT_FALLBACK).ifPresent(builder::setDirectFallback);
+            .setConfiguration(context.getConfiguration());
     options.getOptional(WRITER_ID).ifPresent(builder::setWriterId);
     SinkSettings settings = builder.loadSettings();
     DataType rowType = context.getPhysicalRowDataType();
     SqlSchemaChecks.checkRowType(
         (RowType) rowType.getLogicalType(), settings.definition().getSchema());
     return SqlSink.createSink(settings, context.getObjectIdentifier().asSummaryString(), rowType);
+  }
+
+  /** Applies {@link #WAREHOUSE} and {@link #CONNECTION_OPTIONS}. */
+  static TablelogSink.Builder createBuilder(ReadableConfig options, String tableName) {
+    TablelogSink.Builder builder =
+        TablelogSink.builder(options.get(WAREHOUSE), tableName)
+            .setServers(
+                Splitter.on(',').trimResults().omitEmptyStrings().splitToList(options.get(SERVERS)))
+            .setEnvironment(options.get(ENVIRONMENT))
+            .setLeaseTimeout(options.get(LEASE_TIMEOUT));
+    options.getOptional(DIRECT_FALLBACK).ifPresent(builder::setDirectFallback);
+    return builder;
   }
 
   /**

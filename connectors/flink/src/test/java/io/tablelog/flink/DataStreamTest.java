@@ -6,11 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.Catalog;
 import io.tablelog.core.schema.TableDefinition;
-import io.tablelog.testing.KnownBugs;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.util.Map;
 import org.apache.flink.api.common.functions.RichMapFunction;
 import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.configuration.Configuration;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.types.Row;
@@ -105,20 +106,25 @@ class DataStreamTest extends SequenceJobFixture {
     }
   }
 
-  private String serializeJobGraph(Map<String, String> settings) throws Exception {
-    var environment = createEnvironment(settings);
-    environment.fromData(Row.of(1L)).sinkTo(createSink().build()).uid("sink");
-    return new String(
-        InstantiationUtil.serializeObject(environment.getStreamGraph().getJobGraph()),
-        StandardCharsets.ISO_8859_1);
-  }
+  @ParameterizedTest
+  @ValueSource(strings = {"TABLELOG_TOKEN", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"})
+  void storesNoSecretInTheJobGraph(String variable) throws Exception {
+    assertThatThrownBy(() -> createSink().setEnvironment(Map.of(variable, "confidential")))
+        .hasMessageContaining(variable + "_FILE")
+        .hasMessageNotContaining("confidential");
 
-  @Test
-  void storesNoSecretInTheJobGraph() throws Exception {
-    String graph = serializeJobGraph(Map.of("s3.secret-key", "confidential"));
+    String file = Files.writeString(directory.resolve("secret"), "confidential").toString();
+    TablelogSink sink =
+        createSink()
+            .setEnvironment(Map.of(variable + "_FILE", file))
+            .setConfiguration(Configuration.fromMap(Map.of("s3.secret-key", "confidential")))
+            .build();
+    var environment = createEnvironment(Map.of());
+    environment.fromData(Row.of(1L)).sinkTo(sink).uid("sink");
+    byte[] graph = InstantiationUtil.serializeObject(environment.getStreamGraph().getJobGraph());
 
-    assertThat(graph).contains(getWarehouse()).doesNotContain(System.getenv("PATH"));
-    KnownBugs.expectFailure(
-        "flink-secrets-in-job-graph", () -> assertThat(graph).doesNotContain("confidential"));
+    assertThat(new String(graph, StandardCharsets.ISO_8859_1))
+        .contains(file)
+        .doesNotContain("confidential", System.getenv("PATH"));
   }
 }

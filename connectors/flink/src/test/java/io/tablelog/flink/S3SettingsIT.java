@@ -7,6 +7,9 @@ import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.testing.MinioServer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
@@ -46,13 +49,21 @@ class S3SettingsIT extends FlinkFixture {
               .formatted(WAREHOUSE));
       tables.executeSql("INSERT INTO t VALUES (1, 'a')").await();
       assertThat(table.getSnapshot().getRowCount()).isEqualTo(1);
-      checkJobSettings(
-          TablelogSink.builder(WAREHOUSE, "t").setEnvironment(minio.createEnvironment()));
+      Map<String, String> variables = new HashMap<>(minio.createEnvironment());
+      Path keyFile =
+          Files.writeString(
+              directory.resolve("secret-key"), variables.remove("AWS_SECRET_ACCESS_KEY"));
+      variables.put("AWS_SECRET_ACCESS_KEY_FILE", keyFile.toString());
+      checkJobSettings(TablelogSink.builder(WAREHOUSE, "t").setEnvironment(variables));
       assertThat(table.getSnapshot().getRowCount()).isEqualTo(2);
     }
   }
 
   private static void checkJobSettings(TablelogSink.Builder sink) throws Exception {
+    sink.setConfiguration(Configuration.fromMap(Map.of("s3.secret-key", "confidential")));
+    assertThatThrownBy(() -> writeRow(createEnvironment(Map.of()), sink))
+        .hasStackTraceContaining("would store the secrets [fs.s3a.secret.key]");
+
     Map<String, String> settings = Map.of("s3.sse.enabled", "true");
     assertThatThrownBy(() -> writeRow(createEnvironment(settings), sink))
         .hasStackTraceContaining("lacks the job's S3 settings [fs.s3a.encryption.algorithm]");

@@ -7,6 +7,7 @@ import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.testing.SecureServer;
+import java.nio.file.Files;
 import org.apache.flink.table.api.TableEnvironment;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,8 +38,12 @@ class SecureServerIT extends FlinkFixture {
         """
         CREATE TABLE t (id BIGINT, p STRING) WITH ('connector' = 'tablelog', 'warehouse' = '%s',
           'servers' = '%s', 'direct-fallback' = 'false',
-          'environment.TABLELOG_TOKEN' = '%s', 'environment.TABLELOG_CA_FILE' = '%s')"""
-            .formatted(getWarehouse(), server.address(), token, server.certificate()));
+          'environment.TABLELOG_TOKEN_FILE' = '%s', 'environment.TABLELOG_CA_FILE' = '%s')"""
+            .formatted(
+                getWarehouse(),
+                server.address(),
+                Files.writeString(directory.resolve("job-token"), token + "\n"),
+                server.certificate()));
     tables.executeSql("INSERT INTO t VALUES (1, 'a')").await();
   }
 }
