@@ -8,6 +8,6 @@
 
 **Fix.** A planner strategy passes no condition on a floating-point column to the scan of cached rows that derive from a Tablelog table.
 
-**Cost.** Such conditions skip no cached batch. After `ADD JAR`, the strategy is absent.
+**Cost.** Such conditions skip no cached batch. After `ADD JAR`, changes and caching are [refused](spark-session-rules.md).
 
 **Test.** `CachedTableTest.findsNaNInCachedRows`.

@@ -9,6 +9,6 @@
 **Fix.** The refreshes of one table take a lock. A planner strategy adds it to those of Spark's own commands. A second refresh after Spark's was rejected,
 because a query between the two could still be stale.
 
-**Cost.** Writers of one cached table wait for each other's refresh. After `ADD JAR`, Spark's own commands lack the lock.
+**Cost.** Writers of one cached table wait for each other's refresh. After `ADD JAR`, changes and caching are [refused](spark-session-rules.md).
 
 **Test.** `CachedTableTest.showsInsertThatCommitsDuringAnotherRefresh`.
