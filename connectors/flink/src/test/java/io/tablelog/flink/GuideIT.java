@@ -42,7 +42,11 @@ class GuideIT extends FlinkFixture {
 
     TableEnvironment tables = TableEnvironment.create(createConfiguration());
     tables.getConfig().set("parallelism.default", "2");
-    for (String statement : readExample("sql").replace("/tmp/warehouse", warehouse).split(";")) {
+    for (String statement :
+        String.join("", Examples.readBlocks(PAGE, "sql"))
+            .strip()
+            .replace("/tmp/warehouse", warehouse)
+            .split(";")) {
       tables.executeSql(statement).await();
     }
     assertThat(queryTable("clicks", "id || page"))

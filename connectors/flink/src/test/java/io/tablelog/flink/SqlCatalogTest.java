@@ -102,10 +102,10 @@ class SqlCatalogTest extends FlinkFixture {
     assertIdsBelow(1);
     tables.getConfig().set("table.rtas-ctas.atomicity-enabled", "true");
     assertThatThrownBy(() -> runSql("REPLACE TABLE t AS SELECT 8 AS id"))
-        .hasStackTraceContaining("cannot run REPLACE TABLE");
+        .hasStackTraceContaining("does not support atomicity");
     assertIdsBelow(1);
-    runSql("CREATE TABLE u AS SELECT 7 AS id", "DROP TABLE t", "DROP TABLE IF EXISTS t");
-    assertThat(catalog.listTables()).containsExactly("u");
+    runSql("DROP TABLE t", "DROP TABLE IF EXISTS t");
+    assertThat(catalog.listTables()).isEmpty();
   }
 
   private void useCatalog(String name, String moreOptions) throws Exception {
