@@ -7,7 +7,6 @@ import static io.tablelog.data.engine.Sql.quoteText;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
@@ -275,7 +274,7 @@ final class ExpressionCompiler {
       sql.append(" WHEN ").append(compileBoolean(conditions.get(index)).sql());
       sql.append(" THEN ").append(values.get(index).sql());
     }
-    return types.bindSql(sql + " ELSE " + Iterables.getLast(values).sql() + " END");
+    return types.bindSql(sql + " ELSE " + values.get(results.size()).sql() + " END");
   }
 
   private TypedSql compileCast(JsonNode node) {

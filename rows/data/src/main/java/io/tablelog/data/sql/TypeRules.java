@@ -7,7 +7,6 @@ import static io.tablelog.data.engine.Sql.quoteText;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
-import com.google.common.collect.Iterables;
 import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Type;
@@ -82,8 +81,7 @@ final class TypeRules {
   private ValueType describeSql(String sql) {
     return ValueType.parseName(
         session,
-        Iterables.getOnlyElement(
-            session.describeQuery("SELECT " + sql + " " + fromClause).values()));
+        session.describeQuery("SELECT " + sql + " " + fromClause).values().iterator().next());
   }
 
   /** Converts operands that are compared, or are alternative results, to a common type. */
