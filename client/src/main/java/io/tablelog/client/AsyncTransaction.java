@@ -257,6 +257,14 @@ public final class AsyncTransaction {
     hold.setMaxDuration(maxDuration);
   }
 
+  /**
+   * Makes holds cover {@code predicate} instead of the reads, of which a compaction has none.
+   * Internal to Tablelog's modules.
+   */
+  public void setHoldPredicate(Predicate predicate) {
+    hold.setPredicate(getSnapshot().bindPredicate(predicate).toProto());
+  }
+
   public void setPreviewListener(Consumer<List<DataFile>> listener) {
     commit.setPreviewListener(listener);
     hold.acceptPreviews();

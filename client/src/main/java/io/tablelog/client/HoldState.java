@@ -4,12 +4,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Comparators;
 import com.google.common.math.IntMath;
+import io.tablelog.core.format.PredicateProto;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.HoldResponse;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.TableService;
 import java.time.Duration;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What one transaction knows about its holds, and how it escalates when they fail. Thread-safe. */
 final class HoldState {
@@ -24,6 +26,7 @@ final class HoldState {
   private final Scheduler scheduler;
   private Duration maxDuration = Duration.ZERO;
 
+  private @Nullable PredicateProto predicate;
   private int lostCount;
   private int denialCount;
   private boolean acceptsPreview;
@@ -46,6 +49,10 @@ final class HoldState {
     maxDuration = duration;
   }
 
+  synchronized void setPredicate(PredicateProto predicate) {
+    this.predicate = predicate;
+  }
+
   synchronized void acceptPreviews() {
     acceptsPreview = true;
   }
@@ -63,6 +70,9 @@ final class HoldState {
           .setAcceptsPreview(acceptsPreview)
           .setIsLogged(failedCount >= IN_MEMORY_HOLD_COUNT)
           .setIsUnconditional(denialCount >= MAX_DENIAL_COUNT);
+      if (predicate != null) {
+        request.getHoldBuilder().setPredicate(predicate);
+      }
     }
   }
 

@@ -55,6 +55,9 @@ final class RequestValidator {
       validateDefinitionChange(request);
     }
     validateDuration(request.getHold().getDurationMs());
+    if (request.getHold().hasPredicate()) {
+      var unused = BoundPredicate.fromProto(request.getHold().getPredicate());
+    }
     switch (record.getKindCase()) {
       case ENTRY -> validateEntry(record.getEntry());
       case OPEN_LEASE -> validateOpenLease(record.getOpenLease(), request.getLeaseHolder());

@@ -335,7 +335,13 @@ final class Round {
             .fitHold(state, entries, log)) {
       return HoldResponse.Outcome.TOO_MANY_CHANGES;
     }
-    startHold(request.getHold(), leaseId, commit.readSet().getPredicate());
+    HoldRequest hold = request.getHold();
+    startHold(
+        hold,
+        leaseId,
+        hold.hasPredicate()
+            ? BoundPredicate.fromProto(hold.getPredicate())
+            : commit.readSet().getPredicate());
     return HoldResponse.Outcome.GRANTED;
   }
 

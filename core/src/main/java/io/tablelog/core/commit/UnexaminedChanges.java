@@ -8,7 +8,9 @@ import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.state.TableState;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Decides whether a transaction can examine the entries after its read version within a short hold.
@@ -22,6 +24,7 @@ final class UnexaminedChanges {
   private final ReadSet readSet;
   private final long readVersion;
   private final List<DataFile> addedFiles = new ArrayList<>();
+  private long stagedFileCount;
   private long byteCount;
 
   UnexaminedChanges(ReadSet readSet, long readVersion) {
@@ -61,12 +64,16 @@ final class UnexaminedChanges {
 
   private boolean addEntry(Entry entry) {
     DataChange change = entry.getData();
+    boolean isGroup = entry.getMembersCount() > 0;
     if (readSet.needsAnyPart(change)) {
-      return false;
+      return isGroup && addStagedGroup(change);
     }
     ChangedFiles files = ChangedFiles.decodeInline(change);
     if (readSet.findConflict(entry, files) == null) {
       return true;
+    }
+    if (isGroup) {
+      return addGroup(files);
     }
     // Another statement's deletions make the transaction read old files again, which may be large.
     if (change.getRemoved().getFileCount() > 0 && change.getKind() != DataChange.Kind.COMPACTION) {
@@ -76,6 +83,32 @@ final class UnexaminedChanges {
       addedFiles.add(file);
       byteCount += file.getByteCount();
     }
-    return addedFiles.size() <= MAX_FILE_COUNT && byteCount <= MAX_BYTE_COUNT;
+    return isWithinLimits();
+  }
+
+  /** Groups never pause, and each deletes few rows, so a changed file costs only its vector. */
+  private boolean addGroup(ChangedFiles files) {
+    Set<String> removedPaths = new HashSet<>();
+    files.getRemoved().forEach(file -> removedPaths.add(file.getPhysicalPath()));
+    for (DataFile file : Iterables.filter(files.getAdded(), readSet::mayHaveRead)) {
+      if (removedPaths.contains(file.getPhysicalPath())) {
+        file.findDeletionVector().ifPresent(vector -> byteCount += vector.byteCount());
+      } else {
+        addedFiles.add(file);
+        byteCount += file.getByteCount();
+      }
+    }
+    return isWithinLimits();
+  }
+
+  /** Estimates from the totals, as if the transaction had to read every new file. */
+  private boolean addStagedGroup(DataChange change) {
+    stagedFileCount += change.getAdded().getFileCount() - change.getReplacedFileCount();
+    byteCount += Math.max(0, change.getAdded().getByteCount() - change.getRemoved().getByteCount());
+    return isWithinLimits();
+  }
+
+  private boolean isWithinLimits() {
+    return addedFiles.size() + stagedFileCount <= MAX_FILE_COUNT && byteCount <= MAX_BYTE_COUNT;
   }
 }

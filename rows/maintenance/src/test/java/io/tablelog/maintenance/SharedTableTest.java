@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.GroupedBatch;
+import io.tablelog.client.LeaseInfo;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicates;
@@ -125,6 +128,33 @@ class SharedTableTest extends WarehouseTest {
   }
 
   @Test
+  void asksForAHoldWhenAGroupOvertakesEveryCatchUp() {
+    appendFiles(0, 20, 100);
+    List<LeaseInfo> reservingLeases = new CopyOnWriteArrayList<>();
+    ObjectStore store =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("putObject")
+                  && arguments[0].toString().endsWith(DeletionVector.PATH_SUFFIX)) {
+                table.getLeases().stream()
+                    .filter(lease -> !lease.reservations().isEmpty())
+                    .forEach(reservingLeases::add);
+                if (reservingLeases.isEmpty()) {
+                  removeFileInGroup();
+                }
+              }
+              return method.invoke(catalog.getObjectStore(), arguments);
+            });
+    try (Catalog overtaken = Catalog.builder().setObjectStore(store).build()) {
+      runStepWithPause(overtaken.loadTable("t"), this::removeFileInGroup);
+    }
+
+    assertThat(reservingLeases.get(0).reservedUntil()).isPresent();
+    assertThat(listFiles(0)).extracting(DataFile::getLiveRowCount).containsExactly(1800L);
+  }
+
+  @Test
   void purgesADueFileAlthoughStatementsReplaceTheOtherFilesDuringEveryCopy() {
     appendFiles(0, 1, 10);
     deleteRow(0);
@@ -221,6 +251,14 @@ class SharedTableTest extends WarehouseTest {
   private void growBatchLimit(Compactor compactor) {
     appendFiles(9, 20, 1);
     assertThat(compactor.runStep().commitCount()).isOne();
+  }
+
+  private void removeFileInGroup() {
+    try (Transaction transaction = table.beginTransaction()) {
+      transaction.removeFiles(listFiles(0).subList(0, 1));
+      BatchId batch = BatchId.of("stream", transaction.getSnapshot().getVersion());
+      transaction.getAsync().commitGroup(List.of(GroupedBatch.of(batch, "upsert"))).join();
+    }
   }
 
   private static void reservePartitionZero(Transaction statement, Duration duration) {

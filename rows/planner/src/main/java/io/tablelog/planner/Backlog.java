@@ -35,6 +35,7 @@ final class Backlog {
 
   private final Map<String, FileChange> changes = new HashMap<>();
   private boolean hasRewrites;
+  private boolean hasUpserts;
 
   private record AffectedFile(DataFile file, FileActions actions) {}
 
@@ -58,7 +59,7 @@ final class Backlog {
         unaffectedPaths.add(file.getPhysicalPath());
       } else {
         moveVersions.merge(file.getPartition(), change.moveVersion(), Math::max);
-        hasRewrites = true;
+        recordCause(commit.entry());
       }
     }
     HistoryEntry.Kind kind = commit.entry().kind();
@@ -73,7 +74,7 @@ final class Backlog {
                   && unaffectedPaths.contains(file.getPhysicalPath()));
       if (!hasOnlyUnaffectedRows && plan.mayDependOn(file)) {
         addFile(file, moveVersions.getOrDefault(file.getPartition(), 0L));
-        hasRewrites |= commit.entry().removed().fileCount() > 0;
+        recordCause(commit.entry());
       }
     }
   }
@@ -82,9 +83,14 @@ final class Backlog {
     return changes.isEmpty();
   }
 
-  /** Returns whether some of the work comes from commits other than appends. */
+  /** Returns whether some of the work comes from commits other than appends and groups. */
   boolean hasRewrites() {
     return hasRewrites;
+  }
+
+  /** Returns whether some of the work comes from groups that delete rows. */
+  boolean hasUpserts() {
+    return hasUpserts;
   }
 
   /** Returns the estimated cost of the work, in bytes. */
@@ -104,11 +110,19 @@ final class Backlog {
             .toList();
     changes.clear();
     hasRewrites = false;
+    hasUpserts = false;
     return taken;
   }
 
   void setActions(DataFile file, FileActions actions) {
     affectedFiles.put(file.getPhysicalPath(), new AffectedFile(file, actions));
+  }
+
+  private void recordCause(HistoryEntry entry) {
+    if (entry.removed().fileCount() > 0) {
+      hasRewrites |= entry.members().isEmpty();
+      hasUpserts |= !entry.members().isEmpty();
+    }
   }
 
   /**

@@ -11,7 +11,8 @@ import java.time.Duration;
 /**
  * Decides when a statement delays other writers, and when it gives up. A <em>hold</em> delays all
  * conflicting commits during the last round. The table grants none while other statements' changes
- * are unexamined, so a statement that keeps meeting them also reserves its turn among those.
+ * are unexamined, so a statement that keeps meeting them also reserves its turn among those. A turn
+ * stalls all upserting streams, so groups count as appends while a hold can succeed.
  */
 final class WriterDelays {
   /** After a round this long, a commit would upload its file lists only to be refused. */
@@ -87,7 +88,7 @@ final class WriterDelays {
    * Returns whether it has reserved the statement's turn, after which the caller advances again.
    */
   boolean reserveIfStarved(Backlog backlog) {
-    hasOnlyAppends = !backlog.hasRewrites();
+    hasOnlyAppends = !backlog.hasRewrites() && (!backlog.hasUpserts() || mayFinishInHold(backlog));
     if (!hasOnlyAppends
         && !fitsDriver(backlog)
         && backlog.getWeight() > MIN_YIELDING_GROWTH_RATIO * lastRoundWeight) {
@@ -110,6 +111,11 @@ final class WriterDelays {
     reservationEnd = clock.elapsed().plus(duration);
     transaction.reserveRewrites(predicate, duration);
     return true;
+  }
+
+  /** One turn delays a sequencer less than several holds that are too short. */
+  private boolean mayFinishInHold(Backlog backlog) {
+    return fitsDriver(backlog) && transaction.getLostHoldCount() == initialLostHoldCount;
   }
 
   /** Lets short statements commit while this one redoes a large statement's rows. */

@@ -279,6 +279,37 @@ class RowChangeJobTest {
   }
 
   @Test
+  void takesNoTurnAgainstGroupsBeforeItHasLostAHold() {
+    table.appendRows(createRows(0, 10));
+    Merge merge = Merge.createUpsert(createRows(5, 15));
+    Job job =
+        new RowChangeJob(
+            table.getTable(),
+            "merge",
+            RedoPolicy.DEFAULT,
+            transaction ->
+                createStatement(
+                    merge,
+                    EXECUTION,
+                    round -> {
+                      if (table.getTable().getLeases().stream()
+                          .allMatch(lease -> lease.reservedUntil().isEmpty())) {
+                        assertThat(table.getTable().getLeases())
+                            .allMatch(lease -> lease.reservations().isEmpty());
+                        // The first rounds meet too many files for a hold.
+                        for (int count = round <= 2 ? 65 : 1; count > 0; count--) {
+                          table.commitGroup(createRows(round, round + 10));
+                        }
+                      }
+                    }));
+
+    JobResult result = job.commitWithoutBatchId();
+
+    assertThat(result.roundCount()).isGreaterThan(3);
+    table.checkSerialResult(merge, result.version());
+  }
+
+  @Test
   void stopsAfterTheAllowedRounds() {
     Job job =
         createJob(

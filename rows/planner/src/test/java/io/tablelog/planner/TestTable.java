@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
+import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.GroupedBatch;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableWrite;
 import io.tablelog.client.Transaction;
@@ -105,6 +107,18 @@ final class TestTable implements AutoCloseable {
       rows.forEach(row -> writer.writeRow(row.toArray()));
       write.addFiles(writer.finishFiles());
       write.commitWithoutBatchId();
+    }
+  }
+
+  /** Commits a group that replaces all of the table's rows. */
+  void commitGroup(List<Row> rows) {
+    try (Transaction transaction = table.beginTransaction();
+        TableWriter writer = createWriter(transaction, false)) {
+      rows.forEach(row -> writer.writeRow(row.toArray()));
+      transaction.removeFiles(transaction.scanFiles(Predicates.alwaysTrue()));
+      transaction.addFiles(writer.finishFiles());
+      BatchId batch = BatchId.of("stream", transaction.getSnapshot().getVersion());
+      transaction.getAsync().commitGroup(List.of(GroupedBatch.of(batch, "upsert"))).join();
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import io.tablelog.client.Append;
 import io.tablelog.client.AsyncTransaction;
 import io.tablelog.client.BatchGroups;
@@ -32,7 +33,7 @@ import java.util.function.Supplier;
 final class GroupCommit {
   private static final int MAX_ATTEMPT_COUNT = 5;
 
-  private final Simulation simulation;
+  private final Multiset<String> statistics;
   private final Cluster cluster;
   private final EventLoop loop;
   private final CheckedTable table;
@@ -40,9 +41,10 @@ final class GroupCommit {
   private List<DataFile> changedFiles = List.of();
   private int attemptCount;
 
-  GroupCommit(Simulation simulation, CheckedTable table, List<StreamBatch> batches) {
-    this.simulation = simulation;
-    this.cluster = simulation.cluster;
+  GroupCommit(
+      Cluster cluster, Multiset<String> statistics, CheckedTable table, List<StreamBatch> batches) {
+    this.statistics = statistics;
+    this.cluster = cluster;
     this.loop = cluster.loop;
     this.table = table;
     this.batches = batches;
@@ -60,16 +62,16 @@ final class GroupCommit {
                         .whenComplete((unused, failure) -> append.close()));
   }
 
-  CompletableFuture<Void> commitUpserts() {
+  /** The first attempt uses a read version of the age {@code staleness}. */
+  CompletableFuture<Void> commitUpserts(Duration staleness) {
     return batches.isEmpty()
         ? completedFuture(null)
-        : table.table.beginTransaction().thenCompose(this::commitUpserts);
+        : table.table.beginTransaction().thenCompose(begun -> commitUpserts(begun, staleness));
   }
 
-  private CompletableFuture<Void> commitUpserts(AsyncTransaction transaction) {
+  private CompletableFuture<Void> commitUpserts(AsyncTransaction transaction, Duration staleness) {
     transaction.setDefinitionCheck(DefinitionCheck.NONE);
     transaction.requestHold(loop.drawChance(0.5) ? Duration.ofSeconds(1) : Duration.ZERO);
-    Duration staleness = simulation.settings.tick().multipliedBy(loop.drawChance(0.1) ? 2 : 0);
     return table
         .client
         .node()
@@ -168,7 +170,7 @@ final class GroupCommit {
                   cluster.model.getVersion(committed.version()).intent() == request,
                   "P1: a group was acknowledged with the version of another request",
                   committed);
-              simulation.statistics.add(batches.size() > 1 ? "groups" : "groups of one");
+              statistics.add(batches.size() > 1 ? "groups" : "groups of one");
               batches.forEach(batch -> batch.outcome().complete(committed));
               batches = List.of();
             })
@@ -193,7 +195,7 @@ final class GroupCommit {
   }
 
   private void removeFailedMembers(GroupRefusedException refusal) {
-    simulation.statistics.add("refused groups");
+    statistics.add("refused groups");
     List<StreamBatch> remaining = new ArrayList<>();
     for (int index = 0; index < batches.size(); index++) {
       RuntimeException failure = refusal.getFailures().get(index);
@@ -202,7 +204,7 @@ final class GroupCommit {
       } else if (failure == null) {
         remaining.add(batches.get(index));
       } else if (failure instanceof CommitOutcomeUnknownException) {
-        simulation.statistics.add("undecided members");
+        statistics.add("undecided members");
       } else {
         batches.get(index).outcome().completeExceptionally(failure);
       }

@@ -2,12 +2,14 @@ package io.tablelog.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.AsyncTransaction;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Committed;
+import io.tablelog.client.GroupedBatch;
 import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.verification.HoldWorkload.Design;
@@ -22,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Holds let a transaction finish beside appends, and delay those only briefly. */
 class HoldTest extends ScenarioTest {
   private static final RowFilter READ_ROWS = RowFilter.matchTag("a");
+  private static final Row UPSERTED_ROW = new Row(1, "a", 0);
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -113,6 +116,41 @@ class HoldTest extends ScenarioTest {
     assertThat(refuseCommit(transaction, 0).isHolding()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {256, 1 << 20})
+  void grantsAHoldAgainstAGroupThatChangesManyVectors(int partByteCount) {
+    cluster.partByteCount = partByteCount;
+    cluster.startServer("server");
+    CheckedTable sequencer = openTable();
+    for (int count = 0; count < 70; count++) {
+      loop.awaitResult(
+          sequencer.appendRows(createBatchId(), List.of(UPSERTED_ROW, new Row(2, "a", 0))));
+    }
+    AsyncTransaction holder = beginReader();
+    loop.awaitResult(upsertRow(sequencer));
+
+    assertThat(refuseCommit(holder, 0).isHolding()).isTrue();
+    assertDelaysUpsert(holder, sequencer);
+  }
+
+  @Test
+  void holdsTheNamedPartitionsForACompaction() {
+    cluster.startServer("server");
+    CheckedTable sequencer = openTable();
+    loop.awaitResult(upsertRow(sequencer));
+    RewriteJob compaction =
+        prepareRewrite(openTable(), RewriteJob.Plan.createCompaction(READ_ROWS));
+    AsyncTransaction holder = compaction.transaction;
+    holder.requestHold(Duration.ofSeconds(10));
+    holder.setHoldPredicate(READ_ROWS.predicate());
+    loop.awaitResult(upsertRow(sequencer));
+
+    assertThat(refuseCommit(holder, 0).isHolding()).isTrue();
+    holder.cancelRemovals(compaction.inputs);
+    holder.cancelAdditions(compaction.outputs);
+    assertDelaysUpsert(holder, sequencer);
+  }
+
   @Test
   void logsTheThirdHoldSoThatADirectWriterHonoursIt() {
     cluster.startServer("server");
@@ -172,6 +210,31 @@ class HoldTest extends ScenarioTest {
     cluster.startServer("server");
 
     assertThat(runWorkload(1, Duration.ofSeconds(4)).lostHoldCount).isEqualTo(4);
+  }
+
+  private void assertDelaysUpsert(AsyncTransaction holder, CheckedTable sequencer) {
+    loop.awaitResult(holder.advanceReadVersion());
+    CompletableFuture<Committed> delayed = upsertRow(sequencer);
+    loop.advanceTime(Duration.ofMillis(500));
+
+    assertThat(loop.awaitResult(holder.commitWithoutBatchId()).version())
+        .isLessThan(loop.awaitResult(delayed).version());
+  }
+
+  private CompletableFuture<Committed> upsertRow(CheckedTable sequencer) {
+    List<Row> rows = List.of(UPSERTED_ROW);
+    ReferenceModel.Intent intent = model.createIntent("upsert", UpsertStream.createUpsert(rows));
+    model.groups.registerConditions(intent, new GroupModel.Conditions("", null, 0, List.of()));
+    StreamBatch batch =
+        new StreamBatch(
+            sequencer.incarnation,
+            GroupedBatch.of(createBatchId(), intent.label),
+            intent,
+            rows,
+            new CompletableFuture<>());
+    return new GroupCommit(cluster, HashMultiset.create(), sequencer, List.of(batch))
+        .commitUpserts(Duration.ZERO)
+        .thenCompose(unused -> batch.outcome());
   }
 
   private HoldWorkload runWorkload(int statementCount, Duration redoTime) {

@@ -135,6 +135,9 @@ final class Operations {
   private RewriteJob drawJob(RewriteJob.Plan plan, AsyncTransaction transaction) {
     transaction.requestHold(loop.drawChance(0.5) ? Duration.ofSeconds(5) : Duration.ZERO);
     transaction.setPreviewListener(files -> {});
+    if (plan.isCompaction() && !cluster.model.listMembers(table.incarnation).isEmpty()) {
+      transaction.setHoldPredicate(plan.filter().predicate());
+    }
     // A hold delays no schema change, and the job asserts that it has no conflict during one.
     transaction.setDefinitionCheck(DefinitionCheck.NONE);
     if (transaction.getSnapshot().getFormatVersion() < 2

@@ -51,9 +51,11 @@ final class Sequencer {
         .thenCompose(
             unused -> {
               queue.removeIf(batch -> batch.incarnation() != table.incarnation);
+              Duration staleness =
+                  simulation.settings.tick().multipliedBy(cluster.loop.drawChance(0.1) ? 2 : 0);
               return CompletableFuture.allOf(
-                  new GroupCommit(simulation, table, takeBatches(true)).commitAppends(),
-                  new GroupCommit(simulation, table, takeBatches(false)).commitUpserts());
+                  createGroup(/* isAppend= */ true).commitAppends(),
+                  createGroup(/* isAppend= */ false).commitUpserts(staleness));
             });
   }
 
@@ -64,10 +66,10 @@ final class Sequencer {
   }
 
   /** The batches that stay in the queue may be overtaken, or be refused by another sequencer. */
-  private List<StreamBatch> takeBatches(boolean isAppend) {
+  private GroupCommit createGroup(boolean isAppend) {
     List<StreamBatch> taken = new ArrayList<>();
     queue.removeIf(
         batch -> batch.isAppend() == isAppend && cluster.loop.drawChance(0.7) && taken.add(batch));
-    return taken;
+    return new GroupCommit(cluster, simulation.statistics, table, taken);
   }
 }

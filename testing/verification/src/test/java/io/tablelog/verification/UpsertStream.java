@@ -245,7 +245,7 @@ final class UpsertStream {
         lease.getId());
   }
 
-  private static UnaryOperator<List<Row>> createUpsert(List<Row> rows) {
+  static UnaryOperator<List<Row>> createUpsert(List<Row> rows) {
     return before -> {
       List<Row> after = new ArrayList<>(before);
       for (Row row : rows) {

@@ -2,6 +2,7 @@ package io.tablelog.jobs.compaction;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
+import io.tablelog.client.Change;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Committed;
 import io.tablelog.client.LeaseClosedException;
@@ -10,11 +11,13 @@ import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.service.TableService;
 import io.tablelog.parquet.store.Transfers;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Keeps row changes from starving a compaction's commit. The compaction first yields to them. If
  * they keep overtaking or delaying it, it reserves a turn among them, which delays no append.
+ * Groups of upserts never pause, so against those it first asks for a hold.
  */
 final class CommitTurn {
   private static final int MAX_UNRESERVED_REFUSAL_COUNT = 5;
@@ -28,9 +31,18 @@ final class CommitTurn {
   private Duration nextReservationStart = MAX_UNRESERVED_TIME;
   private Duration nextReservation = FIRST_RESERVATION;
   private int refusalCount;
+  private boolean hasMetGroup;
 
   CommitTurn(Transaction transaction) {
     this.transaction = transaction;
+  }
+
+  /** Records the commits over which the transaction has advanced. */
+  void recordChanges(List<Change> changes) {
+    hasMetGroup |=
+        changes.stream()
+            .anyMatch(
+                change -> !change.entry().members().isEmpty() && !change.removedFiles().isEmpty());
   }
 
   /**
@@ -39,6 +51,8 @@ final class CommitTurn {
    * @throws CommitConflictException if the caller must catch up and call again
    */
   long commitTransaction(Predicate partitions) {
+    transaction.getAsync().setHoldPredicate(partitions);
+    transaction.requestHold(usesHolds() ? FIRST_RESERVATION : Duration.ZERO);
     CompletableFuture<Committed> commit = transaction.commitWithoutBatchIdAsync();
     while (!Delays.awaitCompletion(commit, nextReservationStart.minus(stopwatch.elapsed()))) {
       reserveTurn(partitions);
@@ -47,11 +61,18 @@ final class CommitTurn {
       return Transfers.awaitResult(commit).version();
     } catch (CommitConflictException conflict) {
       boolean hasReserved = !nextReservation.equals(FIRST_RESERVATION);
-      if (++refusalCount >= MAX_UNRESERVED_REFUSAL_COUNT && !hasReserved) {
+      if (++refusalCount >= MAX_UNRESERVED_REFUSAL_COUNT
+          && !hasReserved
+          && !usesHolds()
+          && !transaction.isHolding()) {
         reserveTurn(partitions);
       }
       throw conflict;
     }
+  }
+
+  private boolean usesHolds() {
+    return hasMetGroup && transaction.getLostHoldCount() == 0;
   }
 
   private void reserveTurn(Predicate partitions) {

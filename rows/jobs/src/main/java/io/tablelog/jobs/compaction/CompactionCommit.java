@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
+import io.tablelog.client.Change;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicate;
@@ -82,9 +83,11 @@ final class CompactionCommit {
         return new Result(
             OptionalLong.of(version), inputs, outputs, listAbandonedCopies(copies, groups));
       } catch (CommitConflictException e) {
-        if (transaction.advanceReadVersion().isEmpty()) {
+        List<Change> changes = transaction.advanceReadVersion();
+        if (changes.isEmpty()) {
           throw e;
         }
+        turn.recordChanges(changes);
         transaction.cancelRemovals(inputs);
         transaction.cancelAdditions(outputs);
         if (!reader.getDefinition().getSchema().equals(transaction.getDefinition().getSchema())) {

@@ -34,8 +34,12 @@ public record FileChange(
     if (before == null || after == null) {
       return weight;
     }
-    // Each row that was deleted or restored may cost one page.
-    long rowCount = Math.abs(after.getLiveRowCount() - before.getLiveRowCount());
+    // Each restored row may cost one page, and so may each deleted row that has a match.
+    long restoredCount = after.getLiveRowCount() - before.getLiveRowCount();
+    long rowCount =
+        restoredCount > 0
+            ? restoredCount
+            : Math.min(-restoredCount, actions.matched().getView().getLongCardinality());
     return Math.min(weight, OPEN_WEIGHT * (1 + rowCount));
   }
 
