@@ -12,6 +12,7 @@ import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableProperties;
 import io.tablelog.core.service.ServiceException;
 import java.time.Duration;
 import java.util.List;
@@ -162,6 +163,15 @@ class BatchGroupTest extends InterceptedFixture {
           .hasSize(300)
           .containsOnly(new Committed(2, true));
     }
+  }
+
+  @Test
+  void rejectsOnlyTheMemberThatLacksARequiredBatchId() {
+    table.alterTable(SchemaChange.setProperty(TableProperties.REQUIRE_BATCH_ID, "true"));
+    GroupedBatch unnamed = GroupedBatch.of(BatchGroups.generateBatchId("handle", 1), "upsert");
+
+    assertThat(listFailureTypes(catchRefusal(table, createMember("a", 0), unnamed)))
+        .isEqualTo(Map.of(1, IllegalArgumentException.class));
   }
 
   @Test

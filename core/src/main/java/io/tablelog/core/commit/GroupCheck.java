@@ -92,6 +92,8 @@ final class GroupCheck {
     MemberRefusal.Builder refusal;
     try {
       refusal = checkMember(member, batch.getKey());
+    } catch (IllegalArgumentException failure) {
+      refusal = MemberRefusal.newBuilder().setInvalid(String.valueOf(failure.getMessage()));
     } catch (ServiceException failure) {
       String message = String.valueOf(failure.getMessage());
       refusal =
@@ -118,6 +120,7 @@ final class GroupCheck {
           .map(MemberRefusal.newBuilder()::setRefusal)
           .orElseGet(() -> MemberRefusal.newBuilder().setDuplicateVersion(original.getVersion()));
     }
+    BatchIdRule.checkWriterId(member.getWriterId(), state.getHeader());
     Refusal refusal = checkLease(member);
     if (refusal != null) {
       return MemberRefusal.newBuilder().setRefusal(refusal);

@@ -151,7 +151,10 @@ class SharedTableTest extends WarehouseTest {
     }
 
     assertThat(reservingLeases.get(0).reservedUntil()).isPresent();
-    assertThat(listFiles(0)).extracting(DataFile::getLiveRowCount).containsExactly(1800L);
+    long groupCount = table.findLastBatch("stream").orElseThrow().batch().batchNumber() + 1;
+    assertThat(listFiles(0))
+        .extracting(DataFile::getLiveRowCount)
+        .containsExactly(100 * (20 - groupCount));
   }
 
   @Test
@@ -256,7 +259,7 @@ class SharedTableTest extends WarehouseTest {
   private void removeFileInGroup() {
     try (Transaction transaction = table.beginTransaction()) {
       transaction.removeFiles(listFiles(0).subList(0, 1));
-      BatchId batch = BatchId.of("stream", transaction.getSnapshot().getVersion());
+      BatchId batch = BatchId.of("stream", 20 - listFiles(0).size());
       transaction.getAsync().commitGroup(List.of(GroupedBatch.of(batch, "upsert"))).join();
     }
   }

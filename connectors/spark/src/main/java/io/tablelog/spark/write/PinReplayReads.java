@@ -15,7 +15,9 @@ import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.connector.catalog.TableChange;
@@ -102,17 +104,29 @@ public final class PinReplayReads extends Rule<LogicalPlan> {
             ? Optional.empty()
             : searchLastBatches(table, batch).filter(version -> version <= startVersion);
     for (HistoryEntry entry : table.readHistory(startVersion, current.getVersion())) {
-      if (entry.batch().sourceId().equals(batch.getSourceId())) {
-        if (ownVersion.isEmpty() && table.findUndoingRestore(entry.version()).isEmpty()) {
-          ownVersion = Optional.of(entry.version());
-        }
-      } else if (ownVersion.isPresent()
+      Set<String> sourceIds = listSourceIds(entry);
+      if (sourceIds.contains(batch.getSourceId())
+          && ownVersion.isEmpty()
+          && table.findUndoingRestore(entry.version()).isEmpty()) {
+        ownVersion = Optional.of(entry.version());
+      }
+      if (ownVersion.isPresent()
+          && !sourceIds.equals(Set.of(batch.getSourceId()))
           && entry.kind() != HistoryEntry.Kind.COMPACTION
           && entry.added().fileCount() + entry.removed().fileCount() > 0) {
         checks.recordUnreadVersion(table.getName(), entry.version());
       }
     }
     return ownVersion;
+  }
+
+  /** A group may hold both a batch of the micro-batch and those of other jobs. */
+  private static Set<String> listSourceIds(HistoryEntry entry) {
+    return entry.members().isEmpty()
+        ? Set.of(entry.batch().sourceId())
+        : entry.members().stream()
+            .map(member -> member.batch().sourceId())
+            .collect(Collectors.toSet());
   }
 
   /**
