@@ -4,7 +4,7 @@ package io.tablelog.client;
 public final class TableUnavailableException extends TablelogException {
   private static final long serialVersionUID = 1;
 
-  TableUnavailableException(String message, Throwable cause) {
+  public TableUnavailableException(String message, Throwable cause) {
     super(message, cause);
   }
 }

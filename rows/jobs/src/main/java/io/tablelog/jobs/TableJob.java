@@ -48,7 +48,7 @@ public abstract class TableJob extends Job {
   private JobResult runWithRetries(@Nullable BatchId batch) {
     for (int attempt = 1; ; attempt++) {
       try {
-        return runAttempt(batch);
+        return StorageFailures.callTranslated(() -> runAttempt(batch));
       } catch (JobRestartException e) {
         attempt--;
       } catch (LeaseClosedException | SchemaChangedException | CommitConflictException e) {

@@ -26,7 +26,6 @@ import io.tablelog.jobs.compaction.Compactor;
 import io.tablelog.jobs.compaction.DroppedColumnSearch;
 import io.tablelog.jobs.compaction.IncompleteCompactionException;
 import io.tablelog.parquet.store.FileStores;
-import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -205,8 +204,7 @@ final class PurgeJob {
         return;
       } catch (TableUnavailableException
           | CommitOutcomeUnknownException
-          | LeaseClosedException
-          | StorageException failure) {
+          | LeaseClosedException failure) {
         if (attemptCount == MAX_REWRITE_ATTEMPT_COUNT) {
           throw failure;
         }

@@ -18,6 +18,7 @@ import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.FileGroups;
 import io.tablelog.jobs.ProgressListener;
+import io.tablelog.jobs.StorageFailures;
 import io.tablelog.jobs.compaction.PartitionPlan.Summary;
 import io.tablelog.parquet.copy.FileCopy;
 import io.tablelog.parquet.store.FileStores;
@@ -135,6 +136,10 @@ public final class Compactor {
    * @throws IncompleteCompactionException if some files cannot be read; the others are committed
    */
   public CompactionResult runPass(Duration busyTimeout) {
+    return StorageFailures.callTranslated(() -> compactScope(busyTimeout));
+  }
+
+  private CompactionResult compactScope(Duration busyTimeout) {
     Head head = readHead(Instant.MAX, Integer.MAX_VALUE);
     CompactionPass pass = beginPass(head);
     compactPartitions(pass, head, tracker.getDueSummaries());
@@ -164,6 +169,10 @@ public final class Compactor {
    *     ten minutes
    */
   public CompactionResult runStep() {
+    return StorageFailures.callTranslated(this::compactDueFiles);
+  }
+
+  private CompactionResult compactDueFiles() {
     Head head =
         readHead(table.getClock().instant().minus(UNREADABLE_RETRY_DELAY), FOOTERS_PER_STEP);
     CompactionPass pass = beginPass(head);
@@ -191,7 +200,7 @@ public final class Compactor {
         options = options.withScope(CompactionScope.DUE);
         logFailure(e);
       } catch (RuntimeException e) {
-        if (isTransient(e) || e instanceof StorageException) {
+        if (isTransient(e) || e.getCause() instanceof StorageException) {
           logFailure(e);
         } else if (!Thread.currentThread().isInterrupted()) {
           throw e;

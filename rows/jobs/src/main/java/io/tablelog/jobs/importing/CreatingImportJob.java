@@ -11,6 +11,7 @@ import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
+import io.tablelog.jobs.StorageFailures;
 import io.tablelog.parquet.store.FileStores;
 import java.util.List;
 import java.util.Optional;
@@ -60,7 +61,7 @@ final class CreatingImportJob extends Job {
     return catalog
         .findCreation(tableName, batch, ImportJob.OPERATION)
         .map(duplicate -> JobResult.createResult(duplicate, List.of(), List.of(), 0))
-        .orElseGet(() -> createTable(batch));
+        .orElseGet(() -> StorageFailures.callTranslated(() -> createTable(batch)));
   }
 
   @Override

@@ -1,0 +1,67 @@
+package io.tablelog.data;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.Table;
+import io.tablelog.client.TableUnavailableException;
+import io.tablelog.client.TablelogException;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.data.input.RowSource;
+import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.storage.MemoryObjectStore;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StorageException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StorageOutageTest {
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,false"})
+  void reportsAFailedReadOfDataAsATablelogException(boolean isRetryable, boolean isCompaction) {
+    AtomicBoolean isUnavailable = new AtomicBoolean();
+    ObjectStore memory = new MemoryObjectStore(InstantSource.system());
+    ObjectStore store =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              if (method.getReturnType() != CompletableFuture.class) {
+                return method.invoke(memory, arguments);
+              }
+              if (method.getName().matches("get.*|download.*")
+                  && arguments[0].toString().endsWith(".parquet")) {
+                isUnavailable.set(true);
+              }
+              return isUnavailable.get()
+                  ? CompletableFuture.failedFuture(
+                      new StorageException("Injected failure", isRetryable))
+                  : method.invoke(memory, arguments);
+            });
+    Class<?> expectedType = isRetryable ? TableUnavailableException.class : TablelogException.class;
+    try (Catalog catalog =
+            Catalog.builder()
+                .setObjectStore(store)
+                .setRequestTimeout(Duration.ofSeconds(5))
+                .build();
+        DataEngine engine = DataEngine.openEngine()) {
+      Table table = catalog.createTable("t", TableDefinition.parseText("id bigint"));
+      for (int index = 0; index < 2; index++) {
+        engine
+            .appendRows(table, RowSource.ofRows(List.of(List.of(1L), List.of(2L))))
+            .commitWithoutBatchId();
+      }
+
+      assertThatThrownBy(
+              isCompaction
+                  ? engine.createCompactor(table, CompactionOptions.DEFAULT)::runPass
+                  : engine.deleteRows(table, "id = 1")::commitWithoutBatchId)
+          .isExactlyInstanceOf(expectedType);
+    }
+  }
+}
