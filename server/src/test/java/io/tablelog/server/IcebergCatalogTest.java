@@ -169,8 +169,7 @@ final class IcebergCatalogTest extends ServerFixture {
                 .setPath(append.getFileAllocator().allocatePath())
                 .setByteCount(100)
                 .setRowCount(100)
-                .addPartitionValue(
-                    2, Value.of(definition.getPartitionFields().get(0).type(), literal))
+                .addPartitionValue(2, Value.of(definition.getSchema().getField(2).type(), literal))
                 .build());
       }
       append.commitWithoutBatchId();
@@ -599,7 +598,8 @@ final class IcebergCatalogTest extends ServerFixture {
 
   private void replacePartition(String tag) {
     try (Transaction transaction = table.beginTransaction()) {
-      String column = transaction.getSnapshot().getDefinition().getPartitionFields().get(0).name();
+      TableDefinition definition = transaction.getSnapshot().getDefinition();
+      String column = definition.getPartitionSpec().formatTerms(definition.getSchema()).get(0);
       transaction.removeFiles(transaction.scanFiles(Predicates.equal(column, tag)));
       addFiles(transaction, tag, 1);
       transaction.commitWithoutBatchId();

@@ -67,7 +67,7 @@ public final class DescribeCommand extends TableCommand {
                         new Column(
                             field.id(), field.name(), field.type().toString(), field.nullable()))
                 .toList(),
-            definition.getPartitionFields().stream().map(Field::name).toList(),
+            definition.getPartitionSpec().formatTerms(definition.getSchema()),
             definition.getKeyFields().stream().map(Field::name).toList(),
             definition
                 .findPrimaryKey()

@@ -5,11 +5,7 @@ import io.tablelog.cli.framework.Quantities;
 import io.tablelog.client.Table;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
-import io.tablelog.core.file.Partition;
-import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
-import io.tablelog.core.schema.Value;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -33,13 +29,7 @@ record FileView(
   static final List<String> HEADER = List.of("partition", "rows", "deleted", "size", "path");
 
   static FileView describeFile(Table table, Schema schema, DataFile file) {
-    Partition partition = file.getPartition();
-    Map<String, @Nullable String> values = new LinkedHashMap<>();
-    for (int fieldId : partition.getFieldIds()) {
-      Value value = partition.getValue(partition.indexOf(fieldId));
-      Field field = schema.getField(fieldId);
-      values.put(field.name(), value == null ? null : value.formatAs(field.type()));
-    }
+    Map<String, @Nullable String> values = file.getPartition().formatValues(schema);
     OptionalLong firstRowId = file.getAttributes().firstRowId();
     return new FileView(
         table.getPhysicalLocation(file),

@@ -7,11 +7,10 @@ import static io.tablelog.spark.TableDefinitions.convertProperties;
 import static io.tablelog.spark.TableDefinitions.createDefinition;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.spark.convert.SparkSchemas;
+import io.tablelog.spark.partition.SparkTransforms;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +20,6 @@ import java.util.stream.Stream;
 import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.connector.catalog.TableChange;
 import org.apache.spark.sql.connector.catalog.TableInfo;
-import org.apache.spark.sql.connector.expressions.FieldReference;
 import org.apache.spark.sql.connector.expressions.Transform;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
@@ -48,8 +46,10 @@ final class ReplacedDefinitions {
   }
 
   static boolean hasSamePartitioning(TableDefinition existing, TableDefinition replacement) {
-    return Lists.transform(existing.getPartitionFields(), Field::name)
-        .equals(Lists.transform(replacement.getPartitionFields(), Field::name));
+    return existing
+        .getPartitionSpec()
+        .formatTerms(existing.getSchema())
+        .equals(replacement.getPartitionSpec().formatTerms(replacement.getSchema()));
   }
 
   /**
@@ -143,8 +143,9 @@ final class ReplacedDefinitions {
     List<String> requested =
         Arrays.stream(info.partitions()).map(Transform::describe).map(Ascii::toLowerCase).toList();
     List<String> actual =
-        existing.getPartitionFields().stream()
-            .map(field -> Ascii.toLowerCase(FieldReference.column(field.name()).describe()))
+        Arrays.stream(SparkTransforms.toTransforms(existing))
+            .map(Transform::describe)
+            .map(Ascii::toLowerCase)
             .toList();
     checkArgument(
         requested.isEmpty() || requested.equals(actual),

@@ -3,6 +3,7 @@ package io.tablelog.spark;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.spark.convert.Expressions;
 import io.tablelog.spark.convert.HiddenColumn;
+import io.tablelog.spark.partition.SparkTransforms;
 import io.tablelog.spark.read.QueryScanBuilder;
 import io.tablelog.spark.session.CachedTables;
 import io.tablelog.spark.session.ConnectorRules;
@@ -31,8 +32,6 @@ import org.apache.spark.sql.connector.catalog.TableCapability;
 import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.connector.catalog.TableChange;
 import org.apache.spark.sql.connector.catalog.TruncatableTable;
-import org.apache.spark.sql.connector.expressions.FieldReference;
-import org.apache.spark.sql.connector.expressions.IdentityTransform;
 import org.apache.spark.sql.connector.expressions.Transform;
 import org.apache.spark.sql.connector.read.ScanBuilder;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
@@ -148,9 +147,7 @@ class TablelogTable
 
   @Override
   public Transform[] partitioning() {
-    return version.getDefinition().getPartitionFields().stream()
-        .map(field -> new IdentityTransform(FieldReference.column(field.name())))
-        .toArray(Transform[]::new);
+    return SparkTransforms.toTransforms(version.getDefinition());
   }
 
   @Override

@@ -171,7 +171,7 @@ class TableDefinitionTest extends SparkFixture {
   void replacesTheDefinitionThroughWriteTo() {
     runSql("CREATE TABLE t PARTITIONED BY (p) AS SELECT 1 id, 'a' p");
     spark.table("t").writeTo("t").using("tablelog").createOrReplace();
-    assertThat(catalog.loadTable("t").getDefinition().getPartitionFields()).isEmpty();
+    assertThat(catalog.loadTable("t").getDefinition().getPartitionSpec().fields()).isEmpty();
     assertThat(queryRows("TABLE t")).containsExactly("1,a");
   }
 
@@ -185,7 +185,7 @@ class TableDefinitionTest extends SparkFixture {
     } else {
       writer.replace();
     }
-    assertThat(catalog.loadTable("parts").getDefinition().getPartitionFields()).isEmpty();
+    assertThat(catalog.loadTable("parts").getDefinition().getPartitionSpec().fields()).isEmpty();
     assertThat(queryRows("TABLE parts")).containsExactly("1,a");
   }
 

@@ -255,7 +255,7 @@ class WriteOptionsTest extends SparkFixture {
     overwriteAsSparkConnect(createWriter().format("tablelog"));
     overwriteAsSparkConnect(createWriter().partitionBy("p"));
     assertThat(queryRows("TABLE t")).containsExactly("9,a");
-    assertThat(catalog.loadTable("t").getSnapshot().getDefinition().getPartitionFields())
+    assertThat(catalog.loadTable("t").getSnapshot().getDefinition().getPartitionSpec().fields())
         .hasSize(1);
   }
 

@@ -1,6 +1,5 @@
 package io.tablelog.core.commit;
 
-import static io.tablelog.core.commit.Refusals.requireCondition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
@@ -17,7 +16,11 @@ import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
-import java.util.List;
+import io.tablelog.core.schema.PartitionField;
+import io.tablelog.core.schema.PartitionSpec;
+import io.tablelog.core.schema.Value;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * A request whose file lists have been read and verified.
  *
  * @param record the request's record, with the uploads that it consumes
- * @param partitionFieldIds the partition fields of the added files, or null if there are none
+ * @param partitionSpecs the specifications of the added files
  * @param needsVersion2 whether the files use anything that format version 1 lacks
  * @param damage why a staged part could not be read. Cleanup deletes those of a closed lease.
  */
@@ -37,7 +40,7 @@ record LoadedCommit(
     ReadSet readSet,
     RemovalMatches removalMatches,
     RowIdAssignment rowIds,
-    @Nullable List<Integer> partitionFieldIds,
+    Set<PartitionSpec> partitionSpecs,
     boolean needsVersion2,
     @Nullable DamagedPartException damage) {
 
@@ -53,7 +56,7 @@ record LoadedCommit(
               new ReadSet(request, ChangedFiles.NONE),
               new RemovalMatches(ChangedFiles.NONE),
               RowIdAssignment.NONE,
-              null,
+              Set.of(),
               /* needsVersion2= */ false,
               null));
     }
@@ -128,7 +131,7 @@ record LoadedCommit(
         new ReadSet(request, files),
         new RemovalMatches(files),
         rowIds,
-        findPartitionFieldIds(files),
+        checkPartitions(files),
         usesVersion2(change, files),
         damage);
   }
@@ -141,22 +144,28 @@ record LoadedCommit(
         || Iterables.any(files.getAll(), DataFile::omitsStatistics);
   }
 
-  private static @Nullable List<Integer> findPartitionFieldIds(ChangedFiles files) {
-    List<Integer> fieldIds = null;
+  /** Refuses a value that its transform cannot produce, and returns the added specifications. */
+  private static Set<PartitionSpec> checkPartitions(ChangedFiles files) {
+    Set<PartitionSpec> specs = new LinkedHashSet<>();
     Partition partition = null;
+    PartitionSpec spec = null;
     for (DataFile file : files.getAdded()) {
       if (partition != null && file.isInPartition(partition)) {
         continue;
       }
       partition = file.getPartition();
-      List<Integer> fileFieldIds = partition.getFieldIds();
-      requireCondition(
-          fieldIds == null || fieldIds.equals(fileFieldIds),
-          "The added files have different partition fields: %s and %s",
-          fieldIds,
-          fileFieldIds);
-      fieldIds = fileFieldIds;
+      if (spec == null || !file.hasPartitionSpec(spec)) {
+        spec = partition.getSpec();
+        specs.add(spec);
+      }
+      for (int index = 0; index < spec.fields().size(); index++) {
+        PartitionField field = spec.fields().get(index);
+        Value value = field.isIdentity() ? null : partition.getValue(index);
+        if (value != null) {
+          field.checkValue(value);
+        }
+      }
     }
-    return fieldIds;
+    return specs;
   }
 }

@@ -20,13 +20,15 @@ import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.Creation;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.message.Refusal.Reason;
+import io.tablelog.core.schema.PartitionSpec;
+import io.tablelog.core.schema.Partitioning;
+import io.tablelog.core.schema.PartitioningCodec;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.state.ConsumedUploads;
 import io.tablelog.core.state.Exports;
 import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.StateTransition;
 import io.tablelog.core.state.TableState;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -232,12 +234,15 @@ final class RecordRules {
         commit.rowIds().countRowIds() <= Long.MAX_VALUE - header.getNextRowId(),
         "The added files have more rows than there are row ids from nextRowId=%d on",
         header.getNextRowId());
-    List<Integer> partitionFieldIds = definition.getPartitionFieldIdsList();
-    requireCondition(
-        commit.partitionFieldIds() == null || partitionFieldIds.equals(commit.partitionFieldIds()),
-        "The added files have values for the partition fields %s, but the table has %s",
-        commit.partitionFieldIds(),
-        partitionFieldIds);
+    // A writer may have begun under any earlier specification.
+    Partitioning partitioning = PartitioningCodec.decodePartitioning(definition);
+    for (PartitionSpec spec : commit.partitionSpecs()) {
+      requireCondition(
+          partitioning.specs().contains(spec),
+          "The added files have values for the partition fields %s, but the table has %s",
+          spec,
+          partitioning.getCurrentSpec());
+    }
     if (change.getKind() == DataChange.Kind.RESTORE
         && change.getRestoredVersion() < header.getRetention().getVersion()) {
       return refuseExpiredVersion(change.getRestoredVersion());

@@ -5,8 +5,9 @@ import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.message.Refusal;
+import io.tablelog.core.schema.PartitioningCodec;
 import io.tablelog.core.schema.TableDefinition;
-import io.tablelog.core.schema.Value;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** Completes a refusal's message with what the conflict check cannot know: names and types. */
@@ -15,7 +16,8 @@ final class RefusalText {
 
   /** Appends the partitions of the refusal's files, such as "(partitions: tag=sport)". */
   static Refusal appendPartitions(Refusal refusal, TableHeader header) {
-    if (refusal.getFiles().isEmpty() || header.getDefinition().getPartitionFieldIdsCount() == 0) {
+    if (refusal.getFiles().isEmpty()
+        || PartitioningCodec.decodePartitioning(header.getDefinition()).listFields().isEmpty()) {
       return refusal;
     }
     TableDefinition definition = TableDefinition.fromProto(header.getDefinition());
@@ -31,16 +33,13 @@ final class RefusalText {
   }
 
   private static String formatPartition(Partition partition, TableDefinition definition) {
-    if (!partition.getFieldIds().equals(definition.getPartitionFieldIds())) {
+    if (!definition.getPartitioning().specs().contains(partition.getSpec())
+        || partition.equals(Partition.EMPTY)) {
       return partition.toString();
     }
     try {
-      return definition.getPartitionFields().stream()
-          .map(
-              field -> {
-                Value value = partition.getValue(partition.indexOf(field.id()));
-                return field.name() + "=" + (value == null ? "NULL" : value.formatAs(field.type()));
-              })
+      return partition.formatValues(definition.getSchema()).entrySet().stream()
+          .map(entry -> entry.getKey() + "=" + Objects.requireNonNullElse(entry.getValue(), "NULL"))
           .collect(Collectors.joining("/"));
     } catch (RuntimeException mistyped) {
       // A value of another type, or of another incarnation, must not turn a refusal into an error.

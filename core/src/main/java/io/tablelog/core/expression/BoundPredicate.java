@@ -6,10 +6,12 @@ import com.google.common.collect.ImmutableSortedSet;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.PredicateProto;
+import io.tablelog.core.schema.PartitionField;
 import io.tablelog.core.schema.Value;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -123,6 +125,29 @@ public sealed interface BoundPredicate extends ConstantPredicates, Serializable 
     public In {
       checkArgument(!values.isEmpty(), "IN on field id=%s has no values", fieldId);
       values = ImmutableSortedSet.copyOf(values).asList();
+    }
+  }
+
+  /** {@code bucket(count, field) [NOT] IN (buckets)}. Buckets are sorted and distinct. */
+  record InBuckets(PartitionField field, List<Value> buckets, boolean negated) implements Leaf {
+    public InBuckets {
+      checkArgument(field.transform().isBucket(), "field=%s is not a bucket transform", field);
+      checkArgument(!buckets.isEmpty(), "IN on %s has no values", field);
+      buckets = ImmutableSortedSet.copyOf(buckets).asList();
+    }
+
+    @Override
+    public int fieldId() {
+      return field.sourceId();
+    }
+
+    /** Returns whether a row matches in which the field has {@code value}. */
+    public boolean acceptsValue(Value value) {
+      return acceptsBucket(field.applyTransform(value));
+    }
+
+    boolean acceptsBucket(Value bucket) {
+      return (Collections.binarySearch(buckets, bucket) >= 0) != negated;
     }
   }
 

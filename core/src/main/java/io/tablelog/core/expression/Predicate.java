@@ -50,6 +50,18 @@ public sealed interface Predicate extends Serializable {
     }
   }
 
+  /** {@code bucket(bucketCount, column) IN (buckets)}, with Iceberg's bucket transform. */
+  record InBuckets(String column, int bucketCount, List<Integer> buckets) implements Predicate {
+    public InBuckets {
+      buckets = List.copyOf(buckets);
+    }
+
+    @Override
+    public String toString() {
+      return new In("bucket(" + bucketCount + ", " + column + ")", List.copyOf(buckets)).toString();
+    }
+  }
+
   /** {@code starts_with(column, prefix)}. */
   record StartsWith(String column, String prefix) implements Predicate {
     @Override

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Literal;
+import io.tablelog.core.schema.PartitionField;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.Value;
@@ -35,6 +36,12 @@ final class PredicateBinder {
     }
     if (predicate instanceof Predicate.In in) {
       return bindIn(schema.getField(in.column()), in.literals(), negated);
+    }
+    if (predicate instanceof Predicate.InBuckets in) {
+      return new BoundPredicate.InBuckets(
+          PartitionField.ofTransform("bucket", in.bucketCount(), schema.getField(in.column())),
+          in.buckets().stream().map(bucket -> Value.ofLong(bucket)).toList(),
+          negated);
     }
     if (predicate instanceof Predicate.StartsWith startsWith) {
       return bindStartsWith(schema.getField(startsWith.column()), startsWith.prefix(), negated);

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.protobuf.ByteString;
 import io.tablelog.core.format.PredicateProto;
 import io.tablelog.core.format.PredicateProto.Kind;
+import io.tablelog.core.schema.PartitionField;
 import io.tablelog.core.schema.Value;
 import java.util.List;
 
@@ -24,6 +25,11 @@ final class PredicateCodec {
     } else if (predicate instanceof BoundPredicate.In in) {
       proto.setKind(in.negated() ? Kind.NOT_IN : Kind.IN).setFloatingPoint(in.floatingPoint());
       in.values().forEach(value -> proto.addValues(ByteString.copyFrom(value.toBytes())));
+    } else if (predicate instanceof BoundPredicate.InBuckets in) {
+      proto
+          .setKind(in.negated() ? Kind.NOT_IN_BUCKETS : Kind.IN_BUCKETS)
+          .setPartitionFieldTag(in.field().toTag());
+      in.buckets().forEach(bucket -> proto.addValues(ByteString.copyFrom(bucket.toBytes())));
     } else if (predicate instanceof BoundPredicate.Comparison comparison) {
       proto
           .setKind(Kind.valueOf(comparison.operator().name()))
@@ -52,6 +58,11 @@ final class PredicateCodec {
         yield new BoundPredicate.Comparison(
             fieldId, Operator.valueOf(kind.name()), values.get(0), proto.getFloatingPoint());
       }
+      case IN_BUCKETS, NOT_IN_BUCKETS ->
+          new BoundPredicate.InBuckets(
+              PartitionField.fromTag(proto.getPartitionFieldTag()),
+              values,
+              kind == Kind.NOT_IN_BUCKETS);
       case UNRECOGNIZED ->
           throw new IllegalArgumentException("Unknown predicate kind=" + proto.getKindValue());
     };

@@ -2,6 +2,7 @@ package io.tablelog.core.expression;
 
 import io.tablelog.core.expression.BoundPredicate.Comparison;
 import io.tablelog.core.expression.BoundPredicate.In;
+import io.tablelog.core.expression.BoundPredicate.InBuckets;
 import io.tablelog.core.expression.BoundPredicate.IsNull;
 import io.tablelog.core.expression.BoundPredicate.Leaf;
 import io.tablelog.core.file.ColumnStatistics;
@@ -54,9 +55,12 @@ final class StatisticsEvaluator {
     if (predicate instanceof In in) {
       return test.testLeaf(in);
     }
-    return predicate instanceof Comparison comparison
-        ? test.testLeaf(comparison)
-        : test.testLeaf((IsNull) predicate);
+    if (predicate instanceof Comparison comparison) {
+      return test.testLeaf(comparison);
+    }
+    return predicate instanceof IsNull isNull
+        ? test.testLeaf(isNull)
+        : test.testLeaf((InBuckets) predicate);
   }
 
   private static boolean containsResult(
@@ -74,9 +78,18 @@ final class StatisticsEvaluator {
     Partition partition = file.getPartition();
     int index = partition.indexOf(fieldId);
     if (index < 0) {
-      return evaluateLeaf(leaf, file.findStatistics(fieldId), file.getPhysicalRowCount(), everyRow);
+      boolean isDecidedByTransform =
+          partition.hasMatchingField(
+              fieldId,
+              (field, value) ->
+                  everyRow
+                      ? PartitionProjection.mustMatch(leaf, field, value)
+                      : !PartitionProjection.mayMatch(leaf, field, value));
+      return isDecidedByTransform
+          ? everyRow
+          : evaluateLeaf(leaf, file.findStatistics(fieldId), file.getPhysicalRowCount(), everyRow);
     }
-    // A partition value acts as a single row, so every file of a partition has the same result.
+    // An identity value acts as a single row, so every file of a partition has the same result.
     Value value = partition.getValue(index);
     ColumnStatistics statistics =
         new ColumnStatistics(fieldId, value == null ? 1 : 0, 0, value, value);
@@ -109,6 +122,9 @@ final class StatisticsEvaluator {
       return in.negated() == result
           ? mayContainOther(in, statistics)
           : mayContainAny(in, statistics);
+    }
+    if (leaf instanceof InBuckets) {
+      return true;
     }
     Comparison comparison = (Comparison) leaf;
     Operator operator = result ? comparison.operator() : comparison.operator().getNegation();

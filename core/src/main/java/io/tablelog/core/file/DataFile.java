@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.CodedOutputStream;
+import io.tablelog.core.schema.PartitionSpec;
 import io.tablelog.core.schema.Value;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -100,6 +101,11 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   /** Returns whether {@link #getPartition} equals {@code partition}, without decoding it. */
   public boolean isInPartition(Partition partition) {
     return partition.isPrefixOf(bytes, offset, end);
+  }
+
+  /** Returns whether {@link #getPartition} has the fields of {@code spec}, without decoding it. */
+  public boolean hasPartitionSpec(PartitionSpec spec) {
+    return Partition.hasSpec(new ByteReader(bytes, offset, end), spec);
   }
 
   /**

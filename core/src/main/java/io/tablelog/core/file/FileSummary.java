@@ -1,49 +1,54 @@
 package io.tablelog.core.file;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static io.tablelog.core.file.ColumnStatistics.UNKNOWN_COUNT;
 import static io.tablelog.core.file.StatisticsCursor.ABSENT;
 
+import io.tablelog.core.schema.PartitionField;
+import io.tablelog.core.schema.PartitionSpec;
 import io.tablelog.core.schema.Value;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Combines the statistics of many files, so that a predicate which may match one of them also may
- * match the summary. Partition values become statistics. Not thread-safe.
+ * match the summary. Identity partition values become statistics. Not thread-safe.
  */
 public final class FileSummary {
   // These limits keep manifests small for wide tables. Omitted statistics mean "may match".
   private static final int MAX_COLUMN_COUNT = 16;
   private static final int MAX_BOUND_BYTE_COUNT = 64;
 
-  private final List<Column> partitionColumns = new ArrayList<>();
-  private final List<Column> columns = new ArrayList<>();
-  private List<Integer> partitionFieldIds = List.of();
+  private final Set<PartitionSpec> specs = new LinkedHashSet<>();
+  // By ascending field id.
+  private List<Column> columns = List.of();
   private @Nullable Partition lastPartition;
 
-  /** Adds a file, which must have the same partition fields as the earlier ones. */
+  /** Adds a file. The first one determines the summarized columns. */
   public void addFile(DataFile file) {
     if (lastPartition == null) {
-      partitionFieldIds = file.getPartition().getFieldIds();
-      createColumns(file);
+      columns = createColumns(file);
     }
     if (lastPartition == null || !file.isInPartition(lastPartition)) {
       Partition partition = file.getPartition();
-      checkArgument(
-          partition.getFieldIds().equals(partitionFieldIds),
-          "%s does not have partitionFieldIds=%s",
-          file,
-          partitionFieldIds);
-      for (int index = 0; index < partitionColumns.size(); index++) {
-        partitionColumns.get(index).addValue(partition.getValue(index));
+      specs.add(partition.getSpec());
+      for (Column column : columns) {
+        int index = partition.indexOf(column.fieldId);
+        column.isInLastPartition = index >= 0;
+        if (index >= 0) {
+          column.addValue(partition.getValue(index));
+        }
       }
       lastPartition = partition;
     }
     long rowCount = file.getPhysicalRowCount();
     StatisticsCursor cursor = file.seekStatistics();
     for (Column column : columns) {
+      if (column.isInLastPartition) {
+        continue;
+      }
       if (cursor.seekField(column.fieldId)) {
         column.addStatistics(cursor, rowCount);
       } else {
@@ -52,21 +57,30 @@ public final class FileSummary {
     }
   }
 
+  /** Returns the files' distinct partition specifications, in the order of their first files. */
+  public List<PartitionSpec> listSpecs() {
+    return List.copyOf(specs);
+  }
+
   /** Returns an unpartitioned file with no rows, which holds the combined statistics. */
   public DataFile buildSummary() {
     DataFile.Builder summary = DataFile.builder().setPath("*");
-    partitionColumns.forEach(column -> summary.addStatistics(column.toStatistics()));
     columns.forEach(column -> summary.addStatistics(column.toStatistics()));
     return summary.build();
   }
 
-  private void createColumns(DataFile file) {
-    partitionFieldIds.forEach(fieldId -> partitionColumns.add(new Column(fieldId)));
-    file.getStatistics().stream()
-        .map(ColumnStatistics::fieldId)
-        .filter(fieldId -> !partitionFieldIds.contains(fieldId))
-        .limit(MAX_COLUMN_COUNT)
-        .forEach(fieldId -> columns.add(new Column(fieldId)));
+  private static List<Column> createColumns(DataFile file) {
+    PartitionSpec spec = file.getPartition().getSpec();
+    return Stream.concat(
+            spec.fields().stream().filter(PartitionField::isIdentity).map(PartitionField::sourceId),
+            file.getStatistics().stream()
+                .map(ColumnStatistics::fieldId)
+                .filter(fieldId -> !spec.hasIdentityField(fieldId))
+                .limit(MAX_COLUMN_COUNT))
+        .distinct()
+        .sorted()
+        .map(Column::new)
+        .toList();
   }
 
   private static final class Column {
@@ -75,6 +89,7 @@ public final class FileSummary {
     private final Bound upper = new Bound(-1);
     private boolean mayHaveNull;
     private boolean mayHaveNan;
+    private boolean isInLastPartition;
 
     Column(int fieldId) {
       this.fieldId = fieldId;

@@ -2,17 +2,26 @@ package io.tablelog.core.file;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.PartitionField;
+import io.tablelog.core.schema.PartitionSpec;
+import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file's partition values, as (field id, value) pairs in the table's partitioning order.
- * Partitions with the same fields compare value by value, with null first.
+ * A file's partition values, as (field, value) pairs in the order of its specification. Partitions
+ * with the same fields compare value by value, with null first.
  */
 public final class Partition implements Comparable<Partition>, Serializable {
   private static final long serialVersionUID = 1L;
@@ -43,18 +52,45 @@ public final class Partition implements Comparable<Partition>, Serializable {
 
   /** Skips a partition, and refuses a malformed one. */
   static void checkPartition(ByteReader reader) {
-    while (reader.readInt() != TERMINATOR) {
+    for (long tag = reader.readVarint(); tag != TERMINATOR; tag = reader.readVarint()) {
+      var unused = PartitionField.fromTag(tag);
       readValue(reader, null);
     }
   }
 
-  /** Returns this partition with one more field at the end. */
+  /**
+   * Returns the partition of a row under the current specification of {@code definition}.
+   *
+   * @param row gives the value of a column, or null for SQL NULL
+   * @throws IllegalArgumentException if a partition value is out of range for its type
+   */
+  public static Partition computePartition(
+      TableDefinition definition, Function<Field, @Nullable Value> row) {
+    Partition partition = EMPTY;
+    for (PartitionField field : definition.getPartitionSpec().fields()) {
+      Value value = row.apply(definition.getSchema().getField(field.sourceId()));
+      if (value != null) {
+        value = field.applyTransform(value);
+        field.checkResult(value, definition.getSchema());
+      }
+      partition = partition.appendValue(field, value);
+    }
+    return partition;
+  }
+
+  /** Returns this partition with the identity of the column {@code fieldId} at the end. */
   public Partition appendValue(int fieldId, @Nullable Value value) {
-    checkArgument(fieldId >= 0 && fieldId < Integer.MAX_VALUE, "fieldId=%s is invalid", fieldId);
-    checkArgument(indexOf(fieldId) < 0, "Partition already has fieldId=%s", fieldId);
+    return appendValue(PartitionField.ofIdentity(fieldId), value);
+  }
+
+  /**
+   * Returns this partition with one more field at the end. {@code value} is already transformed.
+   */
+  public Partition appendValue(PartitionField field, @Nullable Value value) {
+    checkArgument(findTag(field.toTag()) < 0, "Partition already has fieldId=%s", field.sourceId());
     ByteWriter writer = new ByteWriter(bytes.length + 16);
     writer.writeBytes(bytes, 0, bytes.length - 1);
-    writer.writeVarint(fieldId + 1L);
+    writer.writeVarint(field.toTag());
     writer.writeByte(value == null ? NULL_VALUE : PRESENT_VALUE);
     if (value != null) {
       // The escape keeps the terminator below every byte of a value, which preserves the order.
@@ -72,23 +108,38 @@ public final class Partition implements Comparable<Partition>, Serializable {
     return new Partition(writer.toBytes());
   }
 
-  /** Returns the field ids in order. */
-  public List<Integer> getFieldIds() {
-    List<Integer> fieldIds = new ArrayList<>();
+  /** Returns the specification under which the values were computed. */
+  public PartitionSpec getSpec() {
+    List<PartitionField> fields = new ArrayList<>();
     ByteReader reader = createReader();
-    for (int tag = reader.readInt(); tag != TERMINATOR; tag = reader.readInt()) {
-      fieldIds.add(tag - 1);
+    for (long tag = reader.readVarint(); tag != TERMINATOR; tag = reader.readVarint()) {
+      fields.add(PartitionField.fromTag(tag));
       readValue(reader, null);
     }
-    return fieldIds;
+    return new PartitionSpec(fields);
   }
 
-  /** Returns the index of {@code fieldId} among the partition's fields, or -1. */
+  /** Returns whether the partition at {@code reader} has the fields of {@code spec}. */
+  static boolean hasSpec(ByteReader reader, PartitionSpec spec) {
+    for (int index = 0; index < spec.fields().size(); index++) {
+      if (reader.readVarint() != spec.fields().get(index).toTag()) {
+        return false;
+      }
+      readValue(reader, null);
+    }
+    return reader.readVarint() == TERMINATOR;
+  }
+
+  /** Returns the index of the identity field of the column {@code fieldId}, or -1. */
   public int indexOf(int fieldId) {
+    return findTag(fieldId + 1L);
+  }
+
+  private int findTag(long expectedTag) {
     ByteReader reader = createReader();
     int index = 0;
-    for (int tag = reader.readInt(); tag != TERMINATOR; tag = reader.readInt(), index++) {
-      if (tag - 1 == fieldId) {
+    for (long tag = reader.readVarint(); tag != TERMINATOR; tag = reader.readVarint(), index++) {
+      if (tag == expectedTag) {
         return index;
       }
       readValue(reader, null);
@@ -96,13 +147,39 @@ public final class Partition implements Comparable<Partition>, Serializable {
     return -1;
   }
 
+  /**
+   * Returns whether {@code test} accepts any field of the column {@code sourceId} with its value.
+   */
+  public boolean hasMatchingField(int sourceId, BiPredicate<PartitionField, @Nullable Value> test) {
+    ByteReader reader = createReader();
+    for (long tag = reader.readVarint(); tag != TERMINATOR; tag = reader.readVarint()) {
+      if (PartitionField.getSourceId(tag) != sourceId) {
+        readValue(reader, null);
+      } else if (test.test(PartitionField.fromTag(tag), decodeValue(reader))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the values as text for display, or null for SQL NULL, by their fields' terms. */
+  public Map<String, @Nullable String> formatValues(Schema schema) {
+    Map<String, @Nullable String> texts = new LinkedHashMap<>();
+    List<PartitionField> fields = getSpec().fields();
+    for (int index = 0; index < fields.size(); index++) {
+      PartitionField field = fields.get(index);
+      Value value = getValue(index);
+      texts.put(field.formatTerm(schema), value == null ? null : field.formatValue(value, schema));
+    }
+    return texts;
+  }
+
   /** Returns the value at {@code index}, which is null for SQL NULL. */
   public @Nullable Value getValue(int index) {
     ByteReader reader = createReader();
-    for (int current = 0; reader.readInt() != TERMINATOR; current++) {
+    for (int current = 0; reader.readVarint() != TERMINATOR; current++) {
       if (current == index) {
-        ByteWriter value = new ByteWriter(bytes.length);
-        return readValue(reader, value) ? Value.fromBytes(value.bytes, 0, value.length) : null;
+        return decodeValue(reader);
       }
       readValue(reader, null);
     }
@@ -121,6 +198,11 @@ public final class Partition implements Comparable<Partition>, Serializable {
 
   void writeTo(ByteWriter writer) {
     writer.writeBytes(bytes, 0, bytes.length);
+  }
+
+  private @Nullable Value decodeValue(ByteReader reader) {
+    ByteWriter value = new ByteWriter(bytes.length);
+    return readValue(reader, value) ? Value.fromBytes(value.bytes, 0, value.length) : null;
   }
 
   private ByteReader createReader() {
@@ -164,9 +246,9 @@ public final class Partition implements Comparable<Partition>, Serializable {
   @Override
   public String toString() {
     StringJoiner text = new StringJoiner(", ", "{", "}");
-    List<Integer> fieldIds = getFieldIds();
-    for (int index = 0; index < fieldIds.size(); index++) {
-      text.add("#" + fieldIds.get(index) + "=" + getValue(index));
+    List<PartitionField> fields = getSpec().fields();
+    for (int index = 0; index < fields.size(); index++) {
+      text.add(fields.get(index) + "=" + getValue(index));
     }
     return text.toString();
   }

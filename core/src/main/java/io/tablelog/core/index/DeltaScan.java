@@ -9,6 +9,7 @@ import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.index.ChangeIndex.ChangedFile;
 import io.tablelog.core.part.PartStore;
+import io.tablelog.core.schema.PartitionSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -35,15 +36,14 @@ final class DeltaScan {
   DeltaScan(
       BoundPredicate predicate,
       StatisticsSelection statistics,
-      List<Integer> partitionFieldIds,
+      List<PartitionSpec> specs,
       PartStore store,
       ScanExecutor executor) {
     this.predicate = predicate;
-    this.statistics =
-        statistics.withFields(FileSelector.listFilteredFieldIds(predicate, partitionFieldIds));
+    this.statistics = statistics.withFields(FileSelector.listFilteredFieldIds(predicate, specs));
     this.store = store;
     this.executor = executor;
-    ranges = PartitionRanges.computeRanges(predicate, partitionFieldIds);
+    ranges = PartitionRanges.computeRanges(predicate, specs);
   }
 
   /** Yields empty if the changes are too many, or if a staged part of them is not cached. */

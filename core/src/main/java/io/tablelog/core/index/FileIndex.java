@@ -5,8 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.protobuf.ByteString;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.file.FileList;
-import io.tablelog.core.file.Partition;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.FileIndexManifest;
 import io.tablelog.core.format.FileSet;
@@ -15,6 +13,7 @@ import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.schema.PartitionSpec;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -94,18 +93,17 @@ public final class FileIndex {
 
   /**
    * Applies an entry, without I/O. The caller has verified both sets, and guarantees that removed
-   * files are live, that added files are not, and that all files have the same partition fields.
+   * files are live, and that added files are not.
    */
   public FileIndex applyChange(long version, FileSet added, FileSet removed) {
     checkArgument(
         version > lastVersion, "version=%s is not after version %s", version, lastVersion);
-    List<Integer> fieldIds =
-        sources.isEmpty() ? findPartitionFieldIds(added) : sources.partitionFieldIds();
+    List<PartitionSpec> specs = FileSpecs.addFiles(sources.specs(), added);
     Tail tail = sources.tail().appendChange(new FileChange(version, digest, added, removed));
     return new FileIndex(
         store,
         base,
-        new Sources(sources.checkpointParts(), tail, fieldIds),
+        new Sources(sources.checkpointParts(), tail, specs),
         version,
         digest + added.getDigest() - removed.getDigest());
   }
@@ -177,7 +175,7 @@ public final class FileIndex {
         .filter(indexes -> findDigest(indexes, baseVersion) == baseDigest)
         .map(
             indexes ->
-                new DeltaScan(predicate, statistics, sources.partitionFieldIds(), store, executor)
+                new DeltaScan(predicate, statistics, sources.specs(), store, executor)
                     .scanChanges(indexes, baseVersion))
         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
   }
@@ -279,10 +277,7 @@ public final class FileIndex {
         "The file manifest of version=%s has another digest than its parts",
         version);
     Tail tail = sources.tail().dropThrough(version);
-    List<Integer> fieldIds =
-        manifest.getPartsCount() == 0
-            ? sources.partitionFieldIds()
-            : findPartitionFieldIds(manifest.getParts(0));
+    List<PartitionSpec> specs = FileSpecs.addParts(sources.specs(), manifest.getPartsList());
     // An index that has applied no entry is being opened, and takes its files from the manifest.
     boolean isOpening = lastVersion == 0;
     ChangeHistory history =
@@ -292,7 +287,7 @@ public final class FileIndex {
     return new FileIndex(
         nextStore,
         new Base(version, manifest.getMergeCredit(), history),
-        new Sources(PartSet.fromManifest(manifest), tail, fieldIds),
+        new Sources(PartSet.fromManifest(manifest), tail, specs),
         Math.max(lastVersion, version),
         isOpening ? manifest.getDigest() : digest);
   }
@@ -364,17 +359,5 @@ public final class FileIndex {
                 part.loadFiles(selectStatistics.apply(part), store, LoadPriority.BULK)
                     .thenAccept(files -> {}))
         .thenAccept(unused -> {});
-  }
-
-  private static List<Integer> findPartitionFieldIds(FileSet files) {
-    if (files.getPartsCount() > 0) {
-      return findPartitionFieldIds(files.getParts(0));
-    }
-    FileList inline = FileList.wrapTrusted(files.getInlineFiles().toByteArray());
-    return inline.isEmpty() ? List.of() : inline.get(0).getPartition().getFieldIds();
-  }
-
-  private static List<Integer> findPartitionFieldIds(PartReference part) {
-    return Partition.fromSortKey(part.getFiles().getFirstKey().toByteArray()).getFieldIds();
   }
 }

@@ -8,6 +8,7 @@ import io.tablelog.core.file.Partition;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.part.PartStore;
+import io.tablelog.core.schema.PartitionSpec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -42,7 +43,7 @@ final class FileSelector {
   FileSelector(
       BoundPredicate predicate,
       StatisticsSelection statistics,
-      List<Integer> partitionFieldIds,
+      List<PartitionSpec> specs,
       boolean mayIndexBounds,
       PartStore store,
       LoadPriority priority,
@@ -50,19 +51,18 @@ final class FileSelector {
     this.store = store;
     this.priority = priority;
     this.executor = executor;
-    List<Integer> fieldIds = listFilteredFieldIds(predicate, partitionFieldIds);
+    List<Integer> fieldIds = listFilteredFieldIds(predicate, specs);
     readsStatistics = !fieldIds.isEmpty();
-    matchesWholeRanges = PartitionRanges.areExact(predicate, partitionFieldIds);
+    matchesWholeRanges = PartitionRanges.areExact(predicate, specs);
     this.statistics = statistics.withFields(fieldIds);
     this.predicate = readsStatistics ? moveStatisticsFirst(predicate, fieldIds) : predicate;
     boundsQuery = mayIndexBounds ? BoundsQuery.chooseQuery(predicate, fieldIds) : null;
   }
 
   /** Returns the fields whose statistics {@code predicate} reads. */
-  static List<Integer> listFilteredFieldIds(
-      BoundPredicate predicate, List<Integer> partitionFieldIds) {
+  static List<Integer> listFilteredFieldIds(BoundPredicate predicate, List<PartitionSpec> specs) {
     List<Integer> fieldIds = new ArrayList<>(predicate.getFieldIds());
-    fieldIds.removeAll(partitionFieldIds);
+    fieldIds.removeIf(fieldId -> Iterables.all(specs, spec -> spec.hasIdentityField(fieldId)));
     return fieldIds;
   }
 

@@ -56,7 +56,7 @@ final class PageScan {
     this.executor = executor;
     ranges =
         clipRanges(
-            PartitionRanges.computeRanges(predicate, sources.partitionFieldIds()),
+            PartitionRanges.computeRanges(predicate, sources.specs()),
             new KeyRange(start, KeyRange.ALL.end()));
     // The first window has every part that covers this key, so they load in one round of requests.
     position = ranges.isEmpty() ? start : ranges.get(0).start();
@@ -70,13 +70,7 @@ final class PageScan {
     boolean mayIndexBounds = boundsByteCount < store.getCache().getMaxSummaryByteCount();
     selector =
         new FileSelector(
-            predicate,
-            statistics,
-            sources.partitionFieldIds(),
-            mayIndexBounds,
-            store,
-            priority,
-            executor);
+            predicate, statistics, sources.specs(), mayIndexBounds, store, priority, executor);
   }
 
   CompletableFuture<FilePage> readPage() {

@@ -19,6 +19,8 @@ import io.tablelog.core.part.LoadPriority;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.schema.PartitionSpec;
+import io.tablelog.core.schema.PartitioningCodec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -108,6 +110,7 @@ final class PartCodec {
         extremes.add(files.getFile(files.getFileCount() - 1));
       }
     }
+    List<PartitionSpec> specs = statistics.listSpecs();
     return FilePartSummary.newBuilder()
         .setFirstKey(ByteString.copyFrom(Collections.min(extremes).getSortKey()))
         .setLastKey(ByteString.copyFrom(Collections.max(extremes).getSortKey()))
@@ -116,6 +119,8 @@ final class PartCodec {
         .setRemovedByteCount(part.removed().getEncodedByteCount())
         .setDigest(digest)
         .setTier(tier)
+        .addAllPartitionSpecs(
+            specs.size() == 1 ? List.of() : Lists.transform(specs, PartitioningCodec::encodeSpec))
         .build();
   }
 

@@ -4,7 +4,8 @@ import com.google.common.collect.Iterables;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Operator;
 import io.tablelog.core.file.Partition;
-import io.tablelog.core.schema.Value;
+import io.tablelog.core.schema.PartitionField;
+import io.tablelog.core.schema.PartitionSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,14 +14,32 @@ import java.util.List;
 final class PartitionRanges {
   private static final int MAX_PREFIX_COUNT = 4096;
 
+  /** The keys that start with a partition's terminator, and so have no partition field. */
+  private static final KeyRange UNPARTITIONED_RANGE = new KeyRange(new byte[0], new byte[] {1});
+
   private PartitionRanges() {}
 
   /** Returns sorted, disjoint, non-empty ranges that hold every file which may match. */
-  static List<KeyRange> computeRanges(BoundPredicate predicate, List<Integer> partitionFieldIds) {
-    List<Partition> prefixes = List.of(Partition.EMPTY);
+  static List<KeyRange> computeRanges(BoundPredicate predicate, List<PartitionSpec> specs) {
+    if (predicate.equals(BoundPredicate.ALWAYS_TRUE)) {
+      return List.of(KeyRange.ALL);
+    }
     List<KeyRange> ranges = new ArrayList<>();
-    for (int fieldId : partitionFieldIds) {
-      List<ValueRange> valueRanges = ValueRange.extractRanges(predicate, fieldId);
+    for (PartitionSpec spec : specs) {
+      if (spec.isPartitioned()) {
+        addRanges(predicate, spec, ranges);
+      } else {
+        ranges.add(UNPARTITIONED_RANGE);
+      }
+    }
+    return coalesceRanges(ranges);
+  }
+
+  private static void addRanges(
+      BoundPredicate predicate, PartitionSpec spec, List<KeyRange> ranges) {
+    List<Partition> prefixes = List.of(Partition.EMPTY);
+    for (PartitionField field : spec.fields()) {
+      List<ValueRange> valueRanges = ValueRange.projectRanges(predicate, field);
       if (prefixes.size() > 1 && (long) prefixes.size() * valueRanges.size() > MAX_PREFIX_COUNT) {
         break;
       }
@@ -29,27 +48,30 @@ final class PartitionRanges {
       for (Partition prefix : prefixes) {
         for (ValueRange range : valueRanges) {
           if (range.isPoint()) {
-            longerPrefixes.add(prefix.appendValue(fieldId, range.lower()));
+            longerPrefixes.add(prefix.appendValue(field, range.lower()));
           } else {
-            ranges.add(coverValues(prefix, fieldId, range));
+            ranges.add(coverValues(prefix, field, range));
           }
         }
       }
       prefixes = longerPrefixes;
     }
     prefixes.forEach(prefix -> ranges.add(coverPartitions(prefix, prefix)));
-    return coalesceRanges(ranges);
   }
 
   /**
    * Returns true only if every file in the result of {@link #computeRanges} may match. That holds
-   * for the usual dashboard: values, or a closed interval, of the first partition field.
+   * for the usual dashboard: values, or a closed interval, of the identity field with which all
+   * {@code specs} start.
    */
-  static boolean areExact(BoundPredicate predicate, List<Integer> partitionFieldIds) {
+  static boolean areExact(BoundPredicate predicate, List<PartitionSpec> specs) {
     if (predicate.equals(BoundPredicate.ALWAYS_TRUE)) {
       return true;
     }
-    int fieldId = partitionFieldIds.isEmpty() ? -1 : partitionFieldIds.get(0);
+    int fieldId = specs.isEmpty() ? -1 : getLeadingIdentityId(specs.get(0));
+    if (!Iterables.all(specs, spec -> getLeadingIdentityId(spec) == fieldId)) {
+      return false;
+    }
     if (predicate instanceof BoundPredicate.In in) {
       return in.fieldId() == fieldId && !in.negated() && !in.floatingPoint();
     }
@@ -64,6 +86,12 @@ final class PartitionRanges {
                     || isLimit(child, fieldId, Operator.LESS_THAN_OR_EQUAL));
   }
 
+  private static int getLeadingIdentityId(PartitionSpec spec) {
+    return spec.isPartitioned() && spec.fields().get(0).isIdentity()
+        ? spec.fields().get(0).sourceId()
+        : -1;
+  }
+
   private static boolean isLimit(BoundPredicate predicate, int fieldId, Operator operator) {
     return predicate instanceof BoundPredicate.Comparison comparison
         && comparison.fieldId() == fieldId
@@ -76,12 +104,13 @@ final class PartitionRanges {
     return KeyRange.coverPrefixes(first.toSortKeyPrefix(), last.toSortKeyPrefix());
   }
 
-  private static KeyRange coverValues(Partition prefix, int fieldId, ValueRange range) {
-    Value lower = range.lower();
-    Value upper = range.upper();
-    return coverPartitions(
-        lower == null ? prefix : prefix.appendValue(fieldId, lower),
-        upper == null ? prefix : prefix.appendValue(fieldId, upper));
+  /** Excludes the specifications in which another field follows {@code prefix}. */
+  private static KeyRange coverValues(Partition prefix, PartitionField field, ValueRange range) {
+    byte[] start = prefix.appendValue(field, range.lower()).toSortKeyPrefix();
+    byte[] last = prefix.appendValue(field, range.upper()).toSortKeyPrefix();
+    // Without its last byte, the key of NULL is a prefix of the keys of all values.
+    return KeyRange.coverPrefixes(
+        start, range.upper() == null ? Arrays.copyOf(last, last.length - 1) : last);
   }
 
   private static List<KeyRange> coalesceRanges(List<KeyRange> ranges) {

@@ -1,15 +1,16 @@
 package io.tablelog.core.index;
 
 import io.tablelog.core.part.PartStore;
+import io.tablelog.core.schema.PartitionSpec;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * All terms whose sum is the set of live files.
  *
- * @param partitionFieldIds the same for all files; empty while there are none
+ * @param specs includes the partition specification of every live or recently changed file
  */
-record Sources(PartSet checkpointParts, Tail tail, List<Integer> partitionFieldIds) {
+record Sources(PartSet checkpointParts, Tail tail, List<PartitionSpec> specs) {
   static final Sources EMPTY = new Sources(PartSet.EMPTY, Tail.EMPTY, List.of());
 
   static final int MIN_WORKING_PART_COUNT = 8;
@@ -35,11 +36,5 @@ record Sources(PartSet checkpointParts, Tail tail, List<Integer> partitionFieldI
     List<StoredPart> parts = new ArrayList<>(checkpointParts.getParts());
     parts.addAll(tail.getStagedParts().getParts());
     return parts;
-  }
-
-  boolean isEmpty() {
-    return checkpointParts.getParts().isEmpty()
-        && tail.getSegments().isEmpty()
-        && tail.getStagedParts().getParts().isEmpty();
   }
 }

@@ -1,9 +1,14 @@
 package io.tablelog.core.index;
 
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.Operator;
+import io.tablelog.core.schema.PartitionField;
+import io.tablelog.core.schema.PartitionTransform;
 import io.tablelog.core.schema.Value;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,18 +24,61 @@ record ValueRange(@Nullable Value lower, @Nullable Value upper) {
 
   /** Returns ranges of one field, one of which every file that may match satisfies. */
   static List<ValueRange> extractRanges(BoundPredicate predicate, int fieldId) {
+    return combineRanges(predicate, leaf -> extractLeafRanges(leaf, fieldId));
+  }
+
+  /** Returns ranges, one of which holds the value of {@code field} in every file that may match. */
+  static List<ValueRange> projectRanges(BoundPredicate predicate, PartitionField field) {
+    return combineRanges(predicate, leaf -> projectLeaf(leaf, field));
+  }
+
+  private static List<ValueRange> combineRanges(
+      BoundPredicate predicate, Function<BoundPredicate, List<ValueRange>> leafRanges) {
     if (predicate instanceof BoundPredicate.And and) {
       List<ValueRange> ranges = List.of(ALL);
       for (BoundPredicate child : and.children()) {
-        ranges = intersectRanges(ranges, extractRanges(child, fieldId));
+        ranges = intersectRanges(ranges, combineRanges(child, leafRanges));
       }
       return ranges;
     }
     if (predicate instanceof BoundPredicate.Or or) {
       List<ValueRange> ranges = new ArrayList<>();
-      or.children().forEach(child -> ranges.addAll(extractRanges(child, fieldId)));
+      or.children().forEach(child -> ranges.addAll(combineRanges(child, leafRanges)));
       return ranges.contains(ALL) ? List.of(ALL) : ranges;
     }
+    return leafRanges.apply(predicate);
+  }
+
+  private static List<ValueRange> projectLeaf(BoundPredicate leaf, PartitionField field) {
+    if (leaf instanceof BoundPredicate.InBuckets in && in.field().equals(field) && !in.negated()) {
+      return in.buckets().stream().map(bucket -> new ValueRange(bucket, bucket)).toList();
+    }
+    List<ValueRange> ranges = extractLeafRanges(leaf, field.sourceId());
+    if (field.isIdentity()) {
+      return ranges;
+    }
+    // The exclusive end of a day must not select the next day, or the range would be no point.
+    if (leaf instanceof BoundPredicate.Comparison comparison
+        && comparison.fieldId() == field.sourceId()
+        && comparison.operator() == Operator.LESS_THAN
+        && (field.transform().isTemporal()
+            || field.transform() == PartitionTransform.TRUNCATE_NUMBER)) {
+      Value predecessor =
+          Value.ofBigInteger(comparison.value().toBigInteger().subtract(BigInteger.ONE));
+      ranges = List.of(new ValueRange(null, predecessor));
+    }
+    return ranges.stream().map(range -> range.applyTransform(field)).distinct().toList();
+  }
+
+  private ValueRange applyTransform(PartitionField field) {
+    return field.transform().isBucket() && !isPoint()
+        ? ALL
+        : new ValueRange(
+            lower == null ? null : field.applyTransform(lower),
+            upper == null ? null : field.applyTransform(upper));
+  }
+
+  private static List<ValueRange> extractLeafRanges(BoundPredicate predicate, int fieldId) {
     if (predicate instanceof BoundPredicate.In in && in.fieldId() == fieldId && !in.negated()) {
       return in.floatingPoint() && in.values().contains(Value.NAN)
           ? List.of(ALL)

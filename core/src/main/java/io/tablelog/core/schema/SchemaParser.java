@@ -1,8 +1,10 @@
 package io.tablelog.core.schema;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -37,6 +39,49 @@ final class SchemaParser {
       path.add(parseName());
     } while (acceptToken("."));
     return requireEnd(path);
+  }
+
+  /** Parses {@code function([parameter,] column)}. */
+  PartitionField parseCompleteTransform(Schema schema) {
+    String functionName = parseName();
+    requireToken("(");
+    int parameter = 0;
+    if (functionName.equalsIgnoreCase("bucket") || functionName.equalsIgnoreCase("truncate")) {
+      parameter = Objects.requireNonNullElse(Ints.tryParse(peekToken()), 0);
+      if (parameter == 0) {
+        throw createError("an integer from 1 to " + Integer.MAX_VALUE);
+      }
+      tokenIndex++;
+      requireToken(",");
+    }
+    String columnName = parseName();
+    requireToken(")");
+    return PartitionField.ofTransform(
+        functionName, parameter, schema.getField(requireEnd(columnName)));
+  }
+
+  /** Splits {@code text} at the commas outside parentheses and quotes, and strips each item. */
+  static List<String> splitList(String text) {
+    List<String> items = new ArrayList<>();
+    int start = 0;
+    int openCount = 0;
+    for (Matcher matcher = TOKEN.matcher(text); matcher.find(); ) {
+      String token = matcher.group();
+      openCount += token.equals("(") ? 1 : token.equals(")") ? -1 : 0;
+      if (token.equals(",") && openCount <= 0) {
+        items.add(text.substring(start, matcher.start()).strip());
+        start = matcher.end();
+      }
+    }
+    if (!text.substring(start).isBlank()) {
+      items.add(text.substring(start).strip());
+    }
+    return items;
+  }
+
+  /** Returns {@code name} as one token. */
+  static String quoteName(String name) {
+    return name.matches("\\w+") ? name : '"' + name.replace("\"", "\"\"") + '"';
   }
 
   private List<Field> parseFields() {

@@ -27,9 +27,10 @@ public final class StatisticsPolicy {
   }
 
   /**
-   * Returns the field ids of the primary key, the sort order, the columns that {@link
-   * TableProperties#STATISTICS_COLUMNS} names, and then the first columns of the schema. Nested
-   * columns get no statistics, and a partition value is its column's exact statistic.
+   * Returns the field ids of the primary key, the sources of current and former partition fields,
+   * the sort order, the columns that {@link TableProperties#STATISTICS_COLUMNS} names, and then the
+   * first columns of the schema. Nested columns get no statistics, and an identity partition value
+   * is its column's exact statistic.
    */
   public static Set<Integer> listFieldIds(TableDefinition definition) {
     return listFieldIds(definition, Long.MAX_VALUE);
@@ -43,9 +44,11 @@ public final class StatisticsPolicy {
         Math.min(maxLeadingCount, TableProperties.getStatisticsColumnCount(definition));
     Predicate<Field> isEligible =
         field ->
-            !field.type().isNested() && !definition.getPartitionFieldIds().contains(field.id());
+            !field.type().isNested() && !definition.getPartitionSpec().hasIdentityField(field.id());
     return Streams.concat(
             definition.getKeyFields().stream(),
+            definition.getPartitioning().listFields().stream()
+                .map(field -> definition.getSchema().getField(field.sourceId())),
             TableProperties.listColumns(definition, TableProperties.SORT_BY).stream(),
             TableProperties.listColumns(definition, TableProperties.STATISTICS_COLUMNS).stream(),
             definition.getSchema().getFields().stream().filter(isEligible).limit(leadingCount))

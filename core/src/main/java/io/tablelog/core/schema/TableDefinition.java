@@ -1,8 +1,10 @@
 package io.tablelog.core.schema;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import io.tablelog.core.format.PropertyProto;
 import io.tablelog.core.format.RetiredNameProto;
 import io.tablelog.core.format.TableDefinitionProto;
@@ -13,18 +15,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A table's schema, identity partitioning and properties. Immutable. */
+/** A table's schema, partitioning and properties. Immutable. */
 public final class TableDefinition implements Serializable {
   private static final long serialVersionUID = 1;
 
   private final Schema schema;
-  private final List<Integer> partitionFieldIds;
+  private final Partitioning partitioning;
   private final int lastFieldId;
   private final SortedMap<String, String> properties;
   private final List<RetiredName> retiredNames;
@@ -32,13 +33,13 @@ public final class TableDefinition implements Serializable {
 
   private TableDefinition(
       Schema schema,
-      List<Integer> partitionFieldIds,
+      Partitioning partitioning,
       int lastFieldId,
       Map<String, String> properties,
       List<RetiredName> retiredNames,
       @Nullable PrimaryKey primaryKey) {
     this.schema = schema;
-    this.partitionFieldIds = List.copyOf(partitionFieldIds);
+    this.partitioning = partitioning;
     this.lastFieldId = lastFieldId;
     this.properties = Collections.unmodifiableSortedMap(new TreeMap<>(properties));
     this.retiredNames = List.copyOf(retiredNames);
@@ -48,22 +49,7 @@ public final class TableDefinition implements Serializable {
         lastFieldId >= schema.getFieldsById().lastKey(),
         "lastFieldId=%s is less than a field id",
         lastFieldId);
-    checkArgument(
-        Set.copyOf(partitionFieldIds).size() == partitionFieldIds.size(),
-        "A partition column is repeated");
-    for (int fieldId : partitionFieldIds) {
-      checkArgument(
-          schema.findField(fieldId).isPresent(),
-          "Partition column id=%s is missing; a partition column cannot be dropped",
-          fieldId);
-      Field field = schema.getField(fieldId);
-      checkArgument(
-          schema.getParentId(fieldId) == Schema.ROOT_ID
-              && !field.type().isNested()
-              && !field.type().isFloatingPoint(),
-          "Cannot partition by '%s': nested and floating-point fields are not supported",
-          field);
-    }
+    partitioning.specs().forEach(spec -> spec.checkColumns(schema));
     if (primaryKey != null) {
       primaryKey.checkColumns(schema);
       checkArgument(
@@ -80,9 +66,14 @@ public final class TableDefinition implements Serializable {
 
   public static TableDefinition createDefinition(Schema schema, List<String> partitionColumnNames) {
     PortableNames.checkSchema(schema);
-    List<Integer> ids = partitionColumnNames.stream().map(n -> schema.getField(n).id()).toList();
+    Partitioning partitioning =
+        Partitioning.of(
+            new PartitionSpec(
+                Lists.transform(
+                    partitionColumnNames,
+                    name -> PartitionField.ofIdentity(schema.getField(name).id()))));
     return new TableDefinition(
-        schema, ids, schema.getFieldsById().lastKey(), Map.of(), List.of(), null);
+        schema, partitioning, schema.getFieldsById().lastKey(), Map.of(), List.of(), null);
   }
 
   /** Creates a definition from the text that {@link Schema#parseText} accepts. */
@@ -94,12 +85,38 @@ public final class TableDefinition implements Serializable {
     return schema;
   }
 
-  public List<Integer> getPartitionFieldIds() {
-    return partitionFieldIds;
+  /**
+   * Returns the specification by which new files are partitioned. Existing ones may have another.
+   */
+  public PartitionSpec getPartitionSpec() {
+    return partitioning.getCurrentSpec();
   }
 
-  public List<Field> getPartitionFields() {
-    return partitionFieldIds.stream().map(id -> schema.getField(id)).toList();
+  /** Returns this definition with {@code spec} as its current specification. */
+  public TableDefinition withPartitionSpec(PartitionSpec spec) {
+    return new TableDefinition(
+        schema,
+        partitioning.withCurrentSpec(spec),
+        lastFieldId,
+        properties,
+        retiredNames,
+        primaryKey);
+  }
+
+  public Partitioning getPartitioning() {
+    return partitioning;
+  }
+
+  /**
+   * Returns the ids of the columns whose values make up a new file's partition.
+   *
+   * @throws IllegalStateException if {@link #getPartitionSpec} has a transform
+   */
+  public List<Integer> getPartitionFieldIds() {
+    checkState(
+        !getPartitionSpec().hasTransforms(),
+        "The table is partitioned by transforms; call Partition.computePartition for a file's partition");
+    return getPartitionSpec().fields().stream().map(PartitionField::sourceId).toList();
   }
 
   public Optional<PrimaryKey> findPrimaryKey() {
@@ -131,8 +148,7 @@ public final class TableDefinition implements Serializable {
   }
 
   TableDefinition replacePrimaryKey(@Nullable PrimaryKey key) {
-    return new TableDefinition(
-        schema, partitionFieldIds, lastFieldId, properties, retiredNames, key);
+    return new TableDefinition(schema, partitioning, lastFieldId, properties, retiredNames, key);
   }
 
   /** Returns the greatest field id ever assigned, including those of dropped fields. */
@@ -149,8 +165,7 @@ public final class TableDefinition implements Serializable {
     SortedMap<String, String> merged = new TreeMap<>(properties);
     addedProperties.forEach((key, value) -> TableProperties.validateProperty(key, value, schema));
     merged.putAll(addedProperties);
-    return new TableDefinition(
-        schema, partitionFieldIds, lastFieldId, merged, retiredNames, primaryKey);
+    return new TableDefinition(schema, partitioning, lastFieldId, merged, retiredNames, primaryKey);
   }
 
   /**
@@ -223,7 +238,7 @@ public final class TableDefinition implements Serializable {
       SortedMap<String, String> updated = new TreeMap<>(properties);
       updated.remove(property.key());
       return new TableDefinition(
-          schema, partitionFieldIds, lastFieldId, updated, retiredNames, primaryKey);
+          schema, partitioning, lastFieldId, updated, retiredNames, primaryKey);
     }
     if (change instanceof SchemaChange.SetPrimaryKey key) {
       return replacePrimaryKey(
@@ -246,7 +261,7 @@ public final class TableDefinition implements Serializable {
     TableDefinition result =
         new TableDefinition(
             newSchema,
-            partitionFieldIds,
+            partitioning,
             lastId[0],
             TableProperties.updateColumnNames(this, newSchema),
             names,
@@ -265,8 +280,7 @@ public final class TableDefinition implements Serializable {
    * @throws IllegalArgumentException if no sequence of changes leads from {@code previous} to this
    */
   public void checkEvolutionFrom(TableDefinition previous) {
-    checkArgument(
-        partitionFieldIds.equals(previous.partitionFieldIds), "The partitioning cannot change");
+    checkArgument(partitioning.equals(previous.partitioning), "The partitioning cannot change");
     checkArgument(lastFieldId >= previous.lastFieldId, "lastFieldId cannot decrease");
     checkArgument(
         Collections.indexOfSubList(retiredNames, previous.retiredNames) == 0,
@@ -320,8 +334,8 @@ public final class TableDefinition implements Serializable {
     TableDefinitionProto.Builder proto =
         TableDefinitionProto.newBuilder()
             .addAllFields(FieldCodec.encodeFields(schema.getFields()))
-            .addAllPartitionFieldIds(partitionFieldIds)
             .setLastFieldId(lastFieldId);
+    PartitioningCodec.encodePartitioning(partitioning, proto);
     properties.forEach(
         (key, value) ->
             proto.addProperties(PropertyProto.newBuilder().setKey(key).setValue(value)));
@@ -344,7 +358,7 @@ public final class TableDefinition implements Serializable {
     proto.getPropertiesList().forEach(entry -> properties.put(entry.getKey(), entry.getValue()));
     return new TableDefinition(
         new Schema(FieldCodec.decodeFields(proto.getFieldsList())),
-        proto.getPartitionFieldIdsList(),
+        PartitioningCodec.decodePartitioning(proto),
         proto.getLastFieldId(),
         properties,
         proto.getRetiredNamesList().stream()
@@ -358,7 +372,7 @@ public final class TableDefinition implements Serializable {
   public boolean equals(@Nullable Object other) {
     return other instanceof TableDefinition definition
         && schema.equals(definition.schema)
-        && partitionFieldIds.equals(definition.partitionFieldIds)
+        && partitioning.equals(definition.partitioning)
         && lastFieldId == definition.lastFieldId
         && properties.equals(definition.properties)
         && retiredNames.equals(definition.retiredNames)
@@ -372,7 +386,7 @@ public final class TableDefinition implements Serializable {
 
   @Override
   public String toString() {
-    List<String> names = getPartitionFields().stream().map(Field::name).toList();
+    List<String> names = getPartitionSpec().formatTerms(schema);
     return "(" + schema + ")" + (names.isEmpty() ? "" : " partitioned by " + names);
   }
 }

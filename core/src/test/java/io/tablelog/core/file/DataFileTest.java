@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.protobuf.ByteString;
+import io.tablelog.core.schema.PartitionField;
 import io.tablelog.core.schema.Value;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -42,7 +43,8 @@ class DataFileTest {
     assertThat(file.getByteCount()).isEqualTo(1000);
     assertThat(file.getRowCount()).isEqualTo(10);
     assertThat(file.hasFieldIds()).isTrue();
-    assertThat(file.getPartition().getFieldIds()).containsExactly(1);
+    assertThat(file.getPartition().getSpec().fields())
+        .containsExactly(PartitionField.ofIdentity(1));
     assertThat(file.getPartition().getValue(0)).isEqualTo(Value.ofLong(256));
     assertThat(file.getStatistics()).containsExactly(STATISTICS);
     assertThat(file.findStatistics(2)).isEqualTo(STATISTICS);

@@ -208,7 +208,7 @@ class FileIndexPropertyTest {
           expected.stream(),
           (file, original) -> {
             Set<Integer> filteredIds = predicate.getFieldIds();
-            filteredIds.removeAll(file.getPartition().getFieldIds());
+            filteredIds.removeIf(file.getPartition().getSpec()::hasIdentityField);
             assertThat(file.getStatistics())
                 .isEqualTo(selection.withFields(filteredIds).projectFile(original).getStatistics());
           });

@@ -173,7 +173,11 @@ class AppendTest extends WarehouseTest {
         .hasSize(2)
         .allSatisfy(row -> assertThat(row.toArray()).containsExactly(createFullRow().toArray()));
     Partition partition = listFiles(table).get(0).getPartition();
-    for (Field field : table.getDefinition().getPartitionFields()) {
+    for (Field field :
+        table
+            .getDefinition()
+            .getPartitionSpec()
+            .listIdentityColumns(table.getDefinition().getSchema())) {
       assertThat(partition.getValue(partition.indexOf(field.id())))
           .isEqualTo(Value.of(field.type(), createFullRow().get(field.id() - 1)));
     }

@@ -294,7 +294,11 @@ final class KeyedModelTest extends WarehouseTest {
   private void importRows() throws Exception {
     String root = "import" + uniqueNumber++;
     String partition =
-        table.getDefinition().getPartitionFields().stream()
+        table
+            .getDefinition()
+            .getPartitionSpec()
+            .listIdentityColumns(table.getDefinition().getSchema())
+            .stream()
             .map(field -> "/" + field.name() + "=a")
             .collect(Collectors.joining());
     writeParquet(

@@ -8,6 +8,7 @@ import io.tablelog.core.file.Partition;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Listings;
 import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.PartitionField;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.importing.FileInspector;
 import io.tablelog.parquet.format.ParquetFooter;
@@ -95,7 +96,8 @@ record FileRecovery(
   private static Optional<Partition> findPartition(
       DataFile file, ParquetFooter footer, TableDefinition definition) {
     Partition partition = Partition.EMPTY;
-    for (Field field : definition.getPartitionFields()) {
+    for (PartitionField partitionField : definition.getPartitionSpec().fields()) {
+      Field field = definition.getSchema().getField(partitionField.sourceId());
       ColumnStatistics statistics =
           footer
               .getRoot()
@@ -107,7 +109,12 @@ record FileRecovery(
               statistics, statistics.lowerBound(), footer.getRowCount())) {
         return Optional.empty();
       }
-      partition = partition.appendValue(field.id(), statistics.lowerBound());
+      partition =
+          partition.appendValue(
+              partitionField,
+              statistics.lowerBound() == null
+                  ? null
+                  : partitionField.applyTransform(statistics.lowerBound()));
     }
     return Optional.of(partition);
   }

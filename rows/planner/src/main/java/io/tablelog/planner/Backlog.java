@@ -165,7 +165,7 @@ final class Backlog {
 
   private static boolean hasOneSpecification(Change commit) {
     return Stream.concat(commit.addedFiles().stream(), commit.removedFiles().stream())
-            .mapToInt(file -> file.getAttributes().partitionSpecId())
+            .map(file -> file.getPartition().getSpec())
             .distinct()
             .count()
         == 1;

@@ -242,7 +242,7 @@ final class StatementRun {
   private boolean fitsDefinition(TableDefinition current) {
     TableDefinition first = firstSnapshot.getDefinition();
     return current.getSchema().equals(first.getSchema())
-        && current.getPartitionFieldIds().equals(first.getPartitionFieldIds())
+        && current.getPartitioning().specs().contains(first.getPartitionSpec())
         && (copiesOnWrite(firstSnapshot) || TableProperties.allowsDeletionVectors(current));
   }
 

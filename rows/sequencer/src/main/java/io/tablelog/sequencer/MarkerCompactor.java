@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.cleanup.ErasureSchedule;
+import io.tablelog.core.expression.PartitionPredicates;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.MarkerFiles;
@@ -11,7 +12,6 @@ import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimaryKey;
 import io.tablelog.core.schema.TableDefinition;
-import io.tablelog.jobs.FileGroups;
 import io.tablelog.parquet.batch.LongVector;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
@@ -53,7 +53,8 @@ final class MarkerCompactor {
 
   /** Merges the full tiers of {@code partitions}. It writes nothing if there is none. */
   void compactPartitions(List<Partition> partitions) {
-    Predicate predicate = FileGroups.matchPartitions(table.getDefinition(), partitions);
+    Predicate predicate =
+        PartitionPredicates.matchPartitions(table.getDefinition().getSchema(), partitions);
     if (planMerges(table.getDefinition(), table.getSnapshot().scanFiles(predicate)).isEmpty()) {
       return;
     }

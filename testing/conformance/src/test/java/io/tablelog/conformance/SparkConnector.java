@@ -49,7 +49,11 @@ record SparkConnector(SparkSession session) implements TableWriter, SqlReader {
     createFrame(table, rows)
         .write()
         .partitionBy(
-            table.getDefinition().getPartitionFields().stream()
+            table
+                .getDefinition()
+                .getPartitionSpec()
+                .listIdentityColumns(table.getDefinition().getSchema())
+                .stream()
                 .map(Field::name)
                 .toArray(String[]::new))
         .parquet(directory.toString());

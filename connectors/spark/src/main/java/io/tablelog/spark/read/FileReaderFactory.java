@@ -46,7 +46,7 @@ record FileReaderFactory(
       if (HiddenColumn.POSITION.isField(field) || HiddenColumn.ROW_ID.isField(field)) {
         readsPositions = true;
       } else if (!HiddenColumn.FILE.isField(field)
-          && !definition.getPartitionFieldIds().contains(field.id())) {
+          && !definition.getPartitionSpec().hasIdentityField(field.id())) {
         storedColumns = storedColumns.add(column);
       }
     }

@@ -1,8 +1,8 @@
 package io.tablelog.spark.read;
 
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.spark.convert.SparkPredicates;
 import io.tablelog.spark.session.Interrupts;
 import io.tablelog.spark.session.TableVersion;
@@ -106,8 +106,10 @@ public final class QueryScan extends FileScan {
   @Override
   public NamedReference[] filterAttributes() {
     Set<String> readNames = Set.of(readSchema().fieldNames());
-    return getVersion().getDefinition().getPartitionFields().stream()
-        .map(Field::name)
+    TableDefinition definition = getVersion().getDefinition();
+    return definition.getPartitioning().listFields().stream()
+        .map(field -> definition.getSchema().getField(field.sourceId()).name())
+        .distinct()
         .filter(readNames::contains)
         .map(FieldReference::column)
         .toArray(NamedReference[]::new);

@@ -101,7 +101,8 @@ public final class QueryScanBuilder extends TablelogScanBuilder
   }
 
   private boolean readsOnlyPartitionFields(BoundPredicate predicate) {
-    return version.getDefinition().getPartitionFieldIds().containsAll(predicate.getFieldIds());
+    return predicate.getFieldIds().stream()
+        .allMatch(version.getDefinition().getPartitioning()::isSourceInAnySpec);
   }
 
   @Override

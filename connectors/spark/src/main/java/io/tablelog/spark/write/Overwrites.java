@@ -25,10 +25,8 @@ final class Overwrites {
         .convertExactly(target.getCommittedSchema())
         .filter(
             predicate ->
-                target
-                    .getDefinition()
-                    .getPartitionFieldIds()
-                    .containsAll(predicate.bindToSchema(target.getCommittedSchema()).getFieldIds()))
+                predicate.bindToSchema(target.getCommittedSchema()).getFieldIds().stream()
+                    .allMatch(target.getDefinition().getPartitioning()::isIdentityInAllSpecs))
         .<Replacement>map(Replacement.MatchingFiles::new)
         .orElseGet(() -> new Replacement.MatchingRows(condition));
   }

@@ -26,7 +26,7 @@ abstract class PartitionedWrite implements RequiresDistributionAndOrdering {
 
   PartitionedWrite(TableDefinition definition, StructType input) {
     this.partitionColumns =
-        definition.getPartitionFields().stream()
+        definition.getPartitionSpec().listIdentityColumns(definition.getSchema()).stream()
             .flatMap(
                 field ->
                     Arrays.stream(input.fieldNames())

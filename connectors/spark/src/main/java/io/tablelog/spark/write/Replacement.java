@@ -2,13 +2,11 @@ package io.tablelog.spark.write;
 
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.PartitionPredicates;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.file.Partition;
-import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
-import io.tablelog.core.schema.Value;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.SchemaChangedException;
 import io.tablelog.jobs.rewrite.RedoPolicy;
@@ -19,7 +17,6 @@ import io.tablelog.spark.engine.RowChange;
 import io.tablelog.spark.engine.SparkStatement;
 import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.session.TableVersion;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -43,9 +40,7 @@ sealed interface Replacement {
       TableDefinition current = transaction.getSnapshot().getDefinition();
       if (!target.pendingChanges().isEmpty()
           || !current.getSchema().getFields().containsAll(target.getSchema().getFields())
-          || !current
-              .getPartitionFieldIds()
-              .equals(target.getDefinition().getPartitionFieldIds())) {
+          || !current.getPartitioning().equals(target.getDefinition().getPartitioning())) {
         throw e;
       }
       return commitFiles(
@@ -73,30 +68,15 @@ sealed interface Replacement {
   record WrittenPartitions() implements Replacement {
     @Override
     public Statement createStatement(TableVersion target, ReadSet reads, List<DataFile> files) {
-      List<Field> fields = target.getDefinition().getPartitionFields();
+
       // As in Delta Lake, the mode applies only to partitioned tables, even for an empty write.
       Predicate predicate =
-          fields.isEmpty()
-              ? Predicates.alwaysTrue()
-              : Predicates.or(
-                  files.stream()
-                      .map(DataFile::getPartition)
-                      .distinct()
-                      .map(partition -> createPredicate(fields, partition))
-                      .toList());
+          target.getDefinition().getPartitionSpec().isPartitioned()
+              ? PartitionPredicates.matchPartitions(
+                  target.getSchema(),
+                  files.stream().map(DataFile::getPartition).distinct().toList())
+              : Predicates.alwaysTrue();
       return SparkStatement.ofPartitionOverwrite(target, predicate, reads, files);
-    }
-
-    private static Predicate createPredicate(List<Field> fields, Partition partition) {
-      List<Predicate> conjuncts = new ArrayList<>();
-      for (Field field : fields) {
-        Value value = partition.getValue(partition.indexOf(field.id()));
-        conjuncts.add(
-            value == null
-                ? Predicates.isNull(field.name())
-                : Predicates.equal(field.name(), value));
-      }
-      return Predicates.and(conjuncts);
     }
   }
 }

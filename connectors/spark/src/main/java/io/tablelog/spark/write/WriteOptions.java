@@ -125,7 +125,7 @@ public final class WriteOptions {
    * overrides it.
    */
   public boolean isDynamicByDefault(TableDefinition table) {
-    return !table.getPartitionFields().isEmpty()
+    return table.getPartitionSpec().isPartitioned()
         && !overwritesPart()
         && !hasOverwriteMode("static")
         && SQLConf.get()

@@ -89,6 +89,10 @@ final class PredicateFilter {
           !values.isNull(row)
               && containsValue(constants, (ScalarVector) values, row) != in.negated();
     }
+    if (leaf instanceof BoundPredicate.InBuckets in) {
+      return (values, row) ->
+          !values.isNull(row) && in.acceptsValue(((ScalarVector) values).getValue(row));
+    }
     BoundPredicate.Comparison comparison = (BoundPredicate.Comparison) leaf;
     if (!fitsVector(type, comparison.value())) {
       boolean acceptsAll =

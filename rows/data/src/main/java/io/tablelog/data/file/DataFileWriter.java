@@ -80,7 +80,7 @@ public final class DataFileWriter {
     List<String> columns =
         new ArrayList<>(List.of(Sql.joinNames(definition.getSchema().getFields())));
     List<String> keys = new ArrayList<>();
-    for (Field field : definition.getPartitionFields()) {
+    for (Field field : definition.getPartitionSpec().listIdentityColumns(definition.getSchema())) {
       columns.add(
           Scalars.exportExpression(quoteName(field.name()), field.type())
               + " AS "
@@ -147,7 +147,7 @@ public final class DataFileWriter {
 
   private Partition parsePartition(WrittenFile file) {
     Partition partition = Partition.EMPTY;
-    for (Field field : definition.getPartitionFields()) {
+    for (Field field : definition.getPartitionSpec().listIdentityColumns(definition.getSchema())) {
       String text = (String) file.partitionKeys().get(PARTITION_PREFIX + field.id());
       partition =
           partition.appendValue(

@@ -11,6 +11,7 @@ import io.tablelog.client.Table;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.PartitionSpec;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
@@ -50,7 +51,7 @@ public final class LocalFiles implements AutoCloseable {
   private final Path directory;
   private final Map<DataFile, LocalFile> localFiles = new HashMap<>();
 
-  private record ScanKey(Layout layout, boolean hasDeletedRows) {}
+  private record ScanKey(Layout layout, PartitionSpec spec, boolean hasDeletedRows) {}
 
   /** Makes {@code scope} of {@code files} readable. */
   public LocalFiles(Session session, Table table, ScanScope scope, List<DataFile> files) {
@@ -165,7 +166,11 @@ public final class LocalFiles implements AutoCloseable {
     files.stream()
         .collect(
             Collectors.groupingBy(
-                file -> new ScanKey(getLocalFile(file).layout(), file.getDeletedRowCount() > 0),
+                file ->
+                    new ScanKey(
+                        getLocalFile(file).layout(),
+                        file.getPartition().getSpec(),
+                        file.getDeletedRowCount() > 0),
                 LinkedHashMap::new,
                 Collectors.toList()))
         .forEach(
@@ -206,7 +211,7 @@ public final class LocalFiles implements AutoCloseable {
   }
 
   private String selectColumn(Layout layout, List<DataFile> files, Field field) {
-    int partitionIndex = scope.definition().getPartitionFieldIds().indexOf(field.id());
+    int partitionIndex = files.get(0).getPartition().indexOf(field.id());
     Optional<String> stored =
         new ColumnProjection(scope.definition(), layout.hasFieldIds())
             .projectColumn(layout.root(), layout.misleadingIndexes(), field);

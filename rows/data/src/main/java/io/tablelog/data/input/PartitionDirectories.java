@@ -27,7 +27,7 @@ public final class PartitionDirectories {
     if (input instanceof JavaInput) {
       return Optional.empty();
     }
-    for (Field field : definition.getPartitionFields()) {
+    for (Field field : definition.getPartitionSpec().listSourceColumns(definition.getSchema())) {
       if (columns.present().contains(field)) {
         continue;
       }

@@ -2,7 +2,6 @@ package io.tablelog.data.input;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
 
@@ -32,7 +31,7 @@ public final class WriteLimits {
           "The input has at least %s partitions of %s, but the limit for one write is %s; split the input, or partition by a column with fewer values"
               .formatted(
                   partitionCount,
-                  definition.getPartitionFields().stream().map(Field::name).toList(),
+                  definition.getPartitionSpec().formatTerms(definition.getSchema()),
                   MAX_PARTITION_COUNT));
     }
   }

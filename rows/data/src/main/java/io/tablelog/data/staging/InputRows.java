@@ -87,7 +87,8 @@ public final class InputRows {
   }
 
   private void checkPartitionCount(TableDefinition definition) {
-    List<Field> partitionFields = definition.getPartitionFields();
+    List<Field> partitionFields =
+        definition.getPartitionSpec().listIdentityColumns(definition.getSchema());
     if (partitionFields.isEmpty()) {
       return;
     }

@@ -7,6 +7,7 @@ import com.google.common.collect.Streams;
 import io.tablelog.client.Change;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.PartitionPredicates;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableProperties;
@@ -107,8 +108,9 @@ final class CompactionCommit {
   }
 
   private Predicate matchPartitions(List<Group> groups) {
-    return FileGroups.matchPartitions(
-        transaction.getDefinition(), Lists.transform(groups, group -> group.copy().getPartition()));
+    return PartitionPredicates.matchPartitions(
+        transaction.getDefinition().getSchema(),
+        Lists.transform(groups, group -> group.copy().getPartition()));
   }
 
   private List<Group> updateGroups(List<Group> groups) {

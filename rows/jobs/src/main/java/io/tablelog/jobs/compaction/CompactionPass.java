@@ -4,10 +4,10 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.PartitionPredicates;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
-import io.tablelog.jobs.FileGroups;
 import io.tablelog.parquet.copy.FileCopy;
 import io.tablelog.parquet.store.FileStores;
 import java.time.Duration;
@@ -157,7 +157,7 @@ final class CompactionPass {
   }
 
   private static Predicate matchPartitions(Transaction transaction, List<FileGroup> groups) {
-    return FileGroups.matchPartitions(
-        transaction.getDefinition(), Lists.transform(groups, FileGroup::getPartition));
+    return PartitionPredicates.matchPartitions(
+        transaction.getDefinition().getSchema(), Lists.transform(groups, FileGroup::getPartition));
   }
 }

@@ -14,12 +14,12 @@ import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.PartitionPredicates;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.file.StatisticsSelection;
-import io.tablelog.jobs.FileGroups;
 import io.tablelog.jobs.compaction.PartitionPlan.Summary;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -27,6 +27,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -85,7 +86,7 @@ final class PartitionTracker {
     } else {
       inputs = null;
       summaries.clear();
-      planFiles(snapshot, planner, Predicates.alwaysTrue(), plan -> {});
+      planFiles(snapshot, planner, null, plan -> {});
       inputs = current;
     }
     stalePartitions.clear();
@@ -103,8 +104,9 @@ final class PartitionTracker {
       Snapshot snapshot, CompactionPlanner planner, Collection<Partition> partitions) {
     List<PartitionPlan> plans = new ArrayList<>();
     if (!partitions.isEmpty()) {
-      Predicate predicate = FileGroups.matchPartitions(snapshot.getDefinition(), partitions);
-      Set<Partition> planned = planFiles(snapshot, planner, predicate, plans::add);
+
+      Set<Partition> planned =
+          planFiles(snapshot, planner, new LinkedHashSet<>(partitions), plans::add);
       partitions.stream()
           .filter(partition -> !planned.contains(partition))
           .forEach(summaries::remove);
@@ -155,13 +157,20 @@ final class PartitionTracker {
     }
   }
 
-  /** Returns the partitions that have a file. A scan lists each partition's files together. */
+  /**
+   * Plans the {@code requested} partitions, or all if null, and returns those that have a file. A
+   * scan lists each partition's files together.
+   */
   @CanIgnoreReturnValue
   private Set<Partition> planFiles(
       Snapshot snapshot,
       CompactionPlanner planner,
-      Predicate predicate,
+      @Nullable Set<Partition> requested,
       Consumer<PartitionPlan> consumer) {
+    Predicate predicate =
+        requested == null
+            ? Predicates.alwaysTrue()
+            : PartitionPredicates.matchPartitions(snapshot.getDefinition().getSchema(), requested);
     Set<Partition> planned = new HashSet<>();
     Instant idleTime = planner.now().minus(planner.idleTimeout());
     Supplier<Long> idleVersion = Suppliers.memoize(() -> findVersionAt(idleTime, snapshot));
@@ -176,6 +185,10 @@ final class PartitionTracker {
       List<DataFile> partitionFiles = new ArrayList<>();
       while (files.hasNext() && requireNonNull(files.peek()).isInPartition(partition)) {
         partitionFiles.add(files.next());
+      }
+      // The scan has only some files of an overlapping partition of another specification.
+      if (requested != null && !requested.contains(partition)) {
+        continue;
       }
       Summary previous = summaries.remove(partition);
       Instant lastWriteTime =

@@ -129,7 +129,7 @@ public final class FileInspector {
             (name, text) -> {
               int fieldId = resolveName(Schema.ROOT_ID, definition.getSchema().getFields(), name);
               checkArgument(
-                  definition.getPartitionFieldIds().contains(fieldId),
+                  definition.getPartitionSpec().hasIdentityField(fieldId),
                   "the table is not partitioned by '%s'",
                   name);
               checkArgument(
@@ -142,7 +142,7 @@ public final class FileInspector {
               pathTexts.put(fieldId, text);
             });
     DataFile.Builder builder = footer.describeFile(definition, hasFieldIds);
-    for (Field field : definition.getPartitionFields()) {
+    for (Field field : definition.getPartitionSpec().listIdentityColumns(definition.getSchema())) {
       Value value = resolvePartitionValue(field, pathTexts.get(field.id()));
       checkArgument(value != null || field.nullable(), "column '%s' is null", field.name());
       builder.addPartitionValue(field.id(), value);
@@ -182,7 +182,7 @@ public final class FileInspector {
       checkArgument(
           field.nullable()
               || presentIds.contains(field.id())
-              || definition.getPartitionFieldIds().contains(field.id()),
+              || definition.getPartitionSpec().hasIdentityField(field.id()),
           "required column '%s' is missing",
           field.name());
     }

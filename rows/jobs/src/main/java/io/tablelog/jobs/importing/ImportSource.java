@@ -226,7 +226,7 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
   private String deriveTimeZoneSuffix(
       FileStores stores, TableDefinition definition, ZoneId timeZone) {
     StringBuilder values = new StringBuilder();
-    for (Field field : definition.getPartitionFields()) {
+    for (Field field : definition.getPartitionSpec().listIdentityColumns(definition.getSchema())) {
       if (field.type() != PrimitiveType.TIMESTAMP) {
         continue;
       }

@@ -86,6 +86,10 @@ public final class FileCopier {
     // The columns of the sort order get statistics, also if it is not the table's own.
     TableDefinition definition =
         StatisticsPolicy.includeColumns(reader.getDefinition(), sortColumns);
+    // Rows stay in their partition, also if the table now has another specification.
+    if (!inputs.isEmpty()) {
+      definition = definition.withPartitionSpec(inputs.get(0).getPartition().getSpec());
+    }
     try (TableWriter writer =
         new TableWriter(definition, store, allocatePath, options.withLineage(hasLineage))) {
       Iterator<DataFileReader> files =

@@ -1,8 +1,13 @@
 package io.tablelog.parquet.write;
 
 import io.tablelog.core.file.Partition;
-import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.PartitionField;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.Value;
+import io.tablelog.parquet.batch.BinaryVector;
+import io.tablelog.parquet.batch.LongVector;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.batch.ScalarVector;
 import java.util.Arrays;
@@ -11,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Groups the rows of a batch by partition, and keeps their order within each. */
 public final class PartitionSplitter {
-  private final List<Field> partitionFields;
+  private final Schema schema;
+  private final List<PartitionField> partitionFields;
   private final int[] columnIndexes;
 
   /**
@@ -24,9 +30,12 @@ public final class PartitionSplitter {
   }
 
   public PartitionSplitter(TableDefinition definition) {
-    this.partitionFields = definition.getPartitionFields();
+    this.schema = definition.getSchema();
+    this.partitionFields = definition.getPartitionSpec().fields();
     this.columnIndexes =
-        partitionFields.stream().mapToInt(definition.getSchema().getFields()::indexOf).toArray();
+        partitionFields.stream()
+            .mapToInt(field -> schema.getFields().indexOf(schema.getField(field.sourceId())))
+            .toArray();
   }
 
   /** Splits a batch that is not empty. */
@@ -57,13 +66,56 @@ public final class PartitionSplitter {
   }
 
   boolean isInSamePartition(RowBatch batch, int row, int otherRow) {
-    return haveEqualKeys(getKeys(batch), row, otherRow);
+    for (int index = 0; index < columnIndexes.length; index++) {
+      ScalarVector source = (ScalarVector) batch.getColumn(columnIndexes[index]);
+      PartitionField field = partitionFields.get(index);
+      if (source.isNull(row) != source.isNull(otherRow)) {
+        return false;
+      }
+      if (!source.isNull(row)
+          && !source.isIdentical(row, source, otherRow)
+          && !haveEqualResults(field, source, row, otherRow)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean haveEqualResults(
+      PartitionField field, ScalarVector source, int row, int otherRow) {
+    return field.transformsLongs() && source instanceof LongVector longs
+        ? field.applyTransform(longs.getLong(row)) == field.applyTransform(longs.getLong(otherRow))
+        : field
+            .applyTransform(source.getValue(row))
+            .equals(field.applyTransform(source.getValue(otherRow)));
   }
 
   private ScalarVector[] getKeys(RowBatch batch) {
     ScalarVector[] keys = new ScalarVector[columnIndexes.length];
     for (int index = 0; index < keys.length; index++) {
-      keys[index] = (ScalarVector) batch.getColumn(columnIndexes[index]);
+      ScalarVector source = (ScalarVector) batch.getColumn(columnIndexes[index]);
+      PartitionField field = partitionFields.get(index);
+      keys[index] =
+          field.isIdentity() ? source : transformColumn(field, source, batch.getRowCount());
+    }
+    return keys;
+  }
+
+  /** Returns a vector whose {@link ScalarVector#getValue} gives each row's partition value. */
+  private static ScalarVector transformColumn(
+      PartitionField field, ScalarVector source, int rowCount) {
+    ScalarVector keys =
+        ScalarVector.createVector(
+            field.transformsLongs() ? PrimitiveType.BIGINT : PrimitiveType.BINARY);
+    for (int row = 0; row < rowCount; row++) {
+      if (source.isNull(row)) {
+        keys.appendNull();
+      } else if (keys instanceof LongVector longs) {
+        longs.appendLong(field.applyTransform(((LongVector) source).getLong(row)));
+      } else {
+        byte[] encoding = field.applyTransform(source.getValue(row)).toBytes();
+        ((BinaryVector) keys).appendBytes(encoding, 0, encoding.length);
+      }
     }
     return keys;
   }
@@ -101,10 +153,12 @@ public final class PartitionSplitter {
   private Partition createPartition(ScalarVector[] keys, int row) {
     Partition partition = Partition.EMPTY;
     for (int index = 0; index < keys.length; index++) {
-      partition =
-          partition.appendValue(
-              partitionFields.get(index).id(),
-              keys[index].isNull(row) ? null : keys[index].getValue(row));
+      PartitionField field = partitionFields.get(index);
+      Value value = keys[index].isNull(row) ? null : keys[index].getValue(row);
+      if (value != null) {
+        field.checkResult(value, schema);
+      }
+      partition = partition.appendValue(field, value);
     }
     return partition;
   }

@@ -18,7 +18,7 @@ record InsertPartitioner(RowEngine engine, TableDefinition definition) implement
 
   /** Passes each of {@code ordinals}, with the partition of its row, to {@code consumer}. */
   void partitionRows(RowBlock rows, IntStream ordinals, ObjIntConsumer<Partition> consumer) {
-    if (definition.getPartitionFieldIds().isEmpty()) {
+    if (!definition.getPartitionSpec().isPartitioned()) {
       ordinals.forEach(ordinal -> consumer.accept(Partition.EMPTY, ordinal));
       return;
     }

@@ -7,6 +7,7 @@ import io.tablelog.client.TableWrite;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.PartitionField;
 import io.tablelog.planner.engine.Execution;
 import io.tablelog.planner.engine.RowEngine;
 import io.tablelog.planner.engine.Source;
@@ -40,7 +41,10 @@ public record MaterializedSource(int rowCount, Predicate keyPredicate, SourceRow
     long maxByteCount = Math.min(execution.getMaxBroadcastByteCount(), MAX_BROADCAST_BYTE_COUNT);
     long maxSplitByteCount = maxByteCount / Math.max(1, source.getSplitCount());
     List<Field> keyFields = List.copyOf(source.getKeyFields());
-    List<Integer> partitionIds = write.getDefinition().getPartitionFieldIds();
+    List<Integer> partitionIds =
+        write.getDefinition().getPartitioning().listFields().stream()
+            .map(PartitionField::sourceId)
+            .toList();
     List<SplitCollector.Split> splits =
         source.scanRows(
             () ->

@@ -60,7 +60,7 @@ public final class KeySet {
     for (Field field : keys.getFields()) {
       ScalarVector values = (ScalarVector) keys.getColumn(columns.size());
       KeySummary summary =
-          new KeySummary(field, definition.getPartitionFieldIds().contains(field.id()));
+          new KeySummary(field, definition.getPartitioning().isSourceInAnySpec(field.id()));
       for (int number = 0; number < getKeyCount(); number++) {
         summary.addValue(values.getValue(number));
       }

@@ -7,6 +7,7 @@ import io.tablelog.core.format.ExportSegment;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.index.FilePage;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.schema.PartitionSpec;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -150,11 +151,22 @@ final class SegmentRewriter {
     return Futures.collectResults(segments).join();
   }
 
-  /** Returns the size of the first segment in {@code files}, or 0 if too few would remain. */
+  /**
+   * Returns the size of the first segment in {@code files}, or 0 if too few would remain. A
+   * manifest has one partition specification.
+   */
   private int findSplitIndex(List<DataFile> files, int minFileCount) {
-    for (int index = minFileCount; index <= files.size() - minFileCount / 2; index++) {
-      if (index == MAX_SIZE_RATIO * targetFileCount
-          || !files.get(index).isInPartition(files.get(index - 1).getPartition())) {
+    if (files.isEmpty()) {
+      return 0;
+    }
+    PartitionSpec spec = files.get(0).getPartition().getSpec();
+    for (int index = 1; index < files.size(); index++) {
+      DataFile file = files.get(index);
+      boolean hasEnoughFiles = index >= minFileCount && index <= files.size() - minFileCount / 2;
+      if (!file.hasPartitionSpec(spec)
+          || (hasEnoughFiles
+              && (index == MAX_SIZE_RATIO * targetFileCount
+                  || !file.isInPartition(files.get(index - 1).getPartition())))) {
         return index;
       }
     }

@@ -39,6 +39,7 @@ import org.apache.avro.io.DatumWriter;
 import org.apache.avro.io.EncoderFactory;
 import org.apache.avro.util.Utf8;
 import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.avro.AvroSchemaUtil;
@@ -64,13 +65,16 @@ final class DataManifests {
   private final ByteArrayOutputStream entry = new ByteArrayOutputStream();
   private final BinaryEncoder encoder = EncoderFactory.get().binaryEncoder(entry, null);
   private final IcebergLayout layout;
+  private final PartitionSpec spec;
   private final Schema schema;
   private final Function<DataFile, StructLike> partitions;
   private final DatumWriter<StructLike> partitionWriter;
 
-  DataManifests(IcebergLayout layout) {
+  /** Creates an encoder for files of {@code spec}. */
+  DataManifests(IcebergLayout layout, PartitionSpec spec) {
+    this.spec = spec;
     this.layout = layout;
-    this.schema = createSchema(layout.getSpec().partitionType());
+    this.schema = createSchema(spec.partitionType());
     this.partitions = layout.createPartitionConverter();
     this.partitionWriter =
         InternalWriter.create(
@@ -79,13 +83,13 @@ final class DataManifests {
 
   byte[] encodeManifest(List<DataFile> files, long snapshotId) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    String specJson = PartitionSpecParser.toJson(layout.getSpec());
+    String specJson = PartitionSpecParser.toJson(spec);
     try (var writer = new DataFileWriter<>(new GenericDatumWriter<>(schema))) {
       writer
           .setCodec(CodecFactory.deflateCodec(ManifestEncoder.COMPRESSION_LEVEL))
           .setMeta("schema", layout.getSchemaJson())
           .setMeta("partition-spec", JsonUtil.mapper().readTree(specJson).get("fields").toString())
-          .setMeta("partition-spec-id", layout.getSpec().specId())
+          .setMeta("partition-spec-id", spec.specId())
           .setMeta("format-version", layout.getFormat())
           .setMeta("content", "data")
           .create(schema, output);

@@ -3,6 +3,8 @@ package io.tablelog.iceberg.metadata;
 import static io.tablelog.core.schema.Schema.ROOT_ID;
 import static io.tablelog.core.schema.TableProperties.COMMENT_PREFIX;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
@@ -11,12 +13,14 @@ import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.ListType;
 import io.tablelog.core.schema.MapType;
+import io.tablelog.core.schema.PartitionField;
 import io.tablelog.core.schema.PortableNames;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
 import io.tablelog.storage.ObjectStore;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +49,7 @@ public final class IcebergLayout {
   private final String dataLocation;
   private final int format;
   private final Schema schema;
-  private final PartitionSpec spec;
+  private final List<PartitionSpec> specs;
 
   /** {@code format} is the version of Iceberg's format. */
   public IcebergLayout(TableDefinition definition, ObjectStore tableStore, int format) {
@@ -55,9 +59,7 @@ public final class IcebergLayout {
     this.dataLocation = tableStore.getLocation(Upload.DATA_PREFIX);
     this.format = format;
     this.schema = new Schema(convertFields(definition.getSchema().getFields()));
-    PartitionSpec.Builder builder = PartitionSpec.builderFor(schema);
-    definition.getPartitionFields().forEach(field -> builder.identity(field.name()));
-    this.spec = builder.build();
+    this.specs = IcebergSpecs.convertSpecs(definition.getPartitioning(), schema);
   }
 
   public TableDefinition getDefinition() {
@@ -68,8 +70,30 @@ public final class IcebergLayout {
     return schema;
   }
 
-  public PartitionSpec getSpec() {
-    return spec;
+  /** Returns the specification of new files. */
+  public PartitionSpec getCurrentSpec() {
+    return specs.get(definition.getPartitioning().currentSpecId());
+  }
+
+  /** Returns the specification under which {@code file} was written. */
+  public PartitionSpec getSpec(DataFile file) {
+    return specs.get(
+        Iterables.indexOf(definition.getPartitioning().specs(), file::hasPartitionSpec));
+  }
+
+  /** Returns all specifications, by id. */
+  public List<PartitionSpec> getSpecs() {
+    return specs;
+  }
+
+  /**
+   * Returns the ids of the columns that imported files, which have the first specification, may
+   * lack.
+   */
+  public List<Integer> listImportedPartitionIds() {
+    return Lists.transform(
+        definition.getPartitioning().specs().get(0).listIdentityColumns(definition.getSchema()),
+        Field::id);
   }
 
   int getFormat() {
@@ -97,7 +121,7 @@ public final class IcebergLayout {
    * keeps the bounds of a column that {@code other} has dropped, whose encoding is then unknown.
    */
   public boolean canReuseManifestsOf(IcebergLayout other) {
-    return definition.getPartitionFields().equals(other.definition.getPartitionFields())
+    return Collections.indexOfSubList(specs, other.specs) == 0
         && schema.columns().stream()
             .filter(column -> column.type().isPrimitiveType())
             .filter(column -> column.fieldId() <= other.definition.getLastFieldId())
@@ -142,12 +166,13 @@ public final class IcebergLayout {
   /** Returns the partition columns in which an imported one of {@code files} is null. */
   Set<Integer> listImportedNullIds(List<DataFile> files) {
     Set<Integer> nullIds = new TreeSet<>();
-    List<Integer> fieldIds = definition.getPartitionFieldIds();
+    List<Integer> fieldIds = listImportedPartitionIds();
     for (DataFile file : files) {
       Partition partition = file.getPartition();
-      for (int index = 0; index < fieldIds.size(); index++) {
-        if (partition.getValue(index) == null && file.findUpload() == null) {
-          nullIds.add(fieldIds.get(index));
+      for (int fieldId : fieldIds) {
+        int index = partition.indexOf(fieldId);
+        if (index >= 0 && partition.getValue(index) == null && file.findUpload() == null) {
+          nullIds.add(fieldId);
         }
       }
     }
@@ -156,9 +181,11 @@ public final class IcebergLayout {
 
   /** Returns a converter for one thread. It reuses its builders, which are expensive to create. */
   public Function<DataFile, org.apache.iceberg.DataFile> createFileConverter() {
-    DataFiles.Builder builder = DataFiles.builder(spec).withFormat(FileFormat.PARQUET);
+    List<DataFiles.Builder> builders =
+        specs.stream().map(spec -> DataFiles.builder(spec).withFormat(FileFormat.PARQUET)).toList();
     Function<DataFile, StructLike> partitions = createPartitionConverter();
     return file -> {
+      DataFiles.Builder builder = builders.get(getSpec(file).specId());
       if (hasRowIds()) {
         builder.withFirstRowId(
             file.hasLineage() ? file.getAttributes().firstRowId().getAsLong() : null);
@@ -174,13 +201,20 @@ public final class IcebergLayout {
 
   /** Returns a converter for one thread. Each call overwrites the result of the one before. */
   Function<DataFile, StructLike> createPartitionConverter() {
-    PartitionData partition = new PartitionData(spec.partitionType());
-    List<Field> fields = definition.getPartitionFields();
+    List<PartitionData> partitions =
+        specs.stream().map(spec -> new PartitionData(spec.partitionType())).toList();
     return file -> {
+      int specId = getSpec(file).specId();
+      List<PartitionField> fields = definition.getPartitioning().specs().get(specId).fields();
+      PartitionData partition = partitions.get(specId);
       Partition values = file.getPartition();
       for (int index = 0; index < fields.size(); index++) {
         Value value = values.getValue(index);
-        partition.set(index, value == null ? null : convertValue(fields.get(index), value));
+        partition.set(
+            index,
+            value == null
+                ? null
+                : convertValue(fields.get(index).getResultType(definition.getSchema()), value));
       }
       return partition;
     };
@@ -219,11 +253,11 @@ public final class IcebergLayout {
     }
     // Iceberg orders a null partition value first, so Trino would return it for "less than".
     Partition partition = file.getPartition();
-    List<Integer> partitionFieldIds = definition.getPartitionFieldIds();
-    for (int index = 0; index < partitionFieldIds.size(); index++) {
+    List<org.apache.iceberg.PartitionField> partitionFields = getSpec(file).fields();
+    for (int index = 0; index < partitionFields.size(); index++) {
       if (partition.getValue(index) == null) {
-        valueCounts.put(partitionFieldIds.get(index), file.getPhysicalRowCount());
-        nullCounts.put(partitionFieldIds.get(index), file.getPhysicalRowCount());
+        valueCounts.put(partitionFields.get(index).sourceId(), file.getPhysicalRowCount());
+        nullCounts.put(partitionFields.get(index).sourceId(), file.getPhysicalRowCount());
       }
     }
     return new Metrics(
@@ -238,7 +272,7 @@ public final class IcebergLayout {
 
   /** Omits a floating-point zero, whose sign is unknown. Spark answers min and max from bounds. */
   private void putBound(Map<Integer, ByteBuffer> bounds, Field field, Value value) {
-    Object bound = convertValue(field, value);
+    Object bound = convertValue(field.type(), value);
     if ((bound instanceof Float || bound instanceof Double)
         && ((Number) bound).doubleValue() == 0) {
       return;
@@ -246,15 +280,15 @@ public final class IcebergLayout {
     bounds.put(field.id(), Conversions.toByteBuffer(schema.findType(field.id()), bound));
   }
 
-  private static Object convertValue(Field field, Value value) {
-    if (!(field.type() instanceof PrimitiveType primitive)) {
-      return value.toObject(field.type());
+  private static Object convertValue(io.tablelog.core.schema.Type type, Value value) {
+    if (!(type instanceof PrimitiveType primitive)) {
+      return value.toObject(type);
     }
     return switch (primitive) {
       case DATE -> Math.toIntExact(value.toLong());
       case TIMESTAMP, TIMESTAMP_NTZ -> value.toLong();
-      case BINARY -> ByteBuffer.wrap((byte[]) value.toObject(field.type()));
-      case BOOLEAN, INT, BIGINT, FLOAT, DOUBLE, STRING -> value.toObject(field.type());
+      case BINARY -> ByteBuffer.wrap((byte[]) value.toObject(type));
+      case BOOLEAN, INT, BIGINT, FLOAT, DOUBLE, STRING -> value.toObject(type);
     };
   }
 

@@ -11,6 +11,7 @@ import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile.PartitionFieldSummary;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 
@@ -35,7 +36,7 @@ public record ManifestEncoder(IcebergLayout layout, long version, ExportFiles ou
             .setByteCount(sortedFiles.stream().mapToLong(DataFile::getByteCount).sum())
             .addAllImportedNullFieldIds(layout.listImportedNullIds(sortedFiles));
     return writeManifest(
-        new DataManifests(layout).encodeManifest(sortedFiles, version),
+        new DataManifests(layout, getSpec(sortedFiles)).encodeManifest(sortedFiles, version),
         ManifestContent.DATA,
         sortedFiles,
         totals);
@@ -47,7 +48,7 @@ public record ManifestEncoder(IcebergLayout layout, long version, ExportFiles ou
     InMemoryOutputFile buffer = new InMemoryOutputFile("manifest" + SUFFIX);
     try (ManifestWriter<DeleteFile> writer =
         ManifestFiles.writeDeleteManifest(
-            layout.getFormat(), layout.getSpec(), buffer, version, WRITER_PROPERTIES)) {
+            layout.getFormat(), getSpec(sortedFiles), buffer, version, WRITER_PROPERTIES)) {
       deleteFiles.forEach(file -> writer.existing(file, version, version, version));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
@@ -59,6 +60,13 @@ public record ManifestEncoder(IcebergLayout layout, long version, ExportFiles ou
     return writeManifest(buffer.toByteArray(), ManifestContent.DELETES, sortedFiles, totals);
   }
 
+  /**
+   * All {@code files} of a manifest have one specification. The first one is valid in every layout.
+   */
+  private PartitionSpec getSpec(List<DataFile> files) {
+    return files.isEmpty() ? layout.getSpecs().get(0) : layout.getSpec(files.get(0));
+  }
+
   private ExportManifest.Builder writeManifest(
       byte[] bytes, ManifestContent content, List<DataFile> files, ExportManifest.Builder totals) {
     String key = output.startWrite(SUFFIX, bytes);
@@ -67,6 +75,7 @@ public record ManifestEncoder(IcebergLayout layout, long version, ExportFiles ou
         new ManifestLists.ListEntry(
             layout.getLocation(key),
             bytes.length,
+            getSpec(files).specId(),
             content,
             version,
             hasData
@@ -74,7 +83,7 @@ public record ManifestEncoder(IcebergLayout layout, long version, ExportFiles ou
                 : version,
             files.size(),
             totals.getRowCount(),
-            PartitionSummaries.summarizeFiles(files, layout),
+            PartitionSummaries.summarizeFiles(files, getSpec(files), layout),
             hasData && layout.hasRowIds() && files.stream().allMatch(DataFile::hasLineage));
     return totals
         .setKey(key)

@@ -49,6 +49,7 @@ final class ManifestLists {
   record ListEntry(
       String location,
       long byteCount,
+      int specId,
       ManifestContent content,
       long version,
       long minSequenceNumber,
@@ -63,7 +64,7 @@ final class ManifestLists {
     GenericRecord record = new GenericData.Record(SCHEMA);
     record.put("manifest_path", entry.location());
     record.put("manifest_length", entry.byteCount());
-    record.put("partition_spec_id", 0);
+    record.put("partition_spec_id", entry.specId());
     record.put("content", entry.content().id());
     record.put("sequence_number", entry.version());
     record.put("min_sequence_number", entry.minSequenceNumber());

@@ -13,6 +13,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
@@ -59,6 +62,7 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
   private LoadResponse writeTable(ObjectNode metadata, ExportFiles output) {
     addSnapshots(metadata);
     addSnapshotLog(metadata);
+    addSpecs(metadata);
     addUnpartitionedSpec(metadata);
     String key = output.startWrite(".metadata.json", metadata.toString().getBytes(UTF_8));
     if (header.getImportLocationsCount() > 0) {
@@ -85,7 +89,7 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
                 .assignUUID(uuid.toString())
                 .setLocation(layout.getLocation(keyPrefix))
                 .setCurrentSchema(layout.getSchema(), layout.getDefinition().getLastFieldId())
-                .setDefaultPartitionSpec(layout.getSpec())
+                .setDefaultPartitionSpec(PartitionSpec.unpartitioned())
                 .setDefaultSortOrder(SortOrder.unsorted())
                 .setProperties(layout.createProperties(header.getImportLocationsCount() > 0))
                 .setProperties(properties)
@@ -98,13 +102,31 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
    * Iceberg's "not equal" also selects a null partition. An unused spec makes Spark evaluate it.
    */
   private void addUnpartitionedSpec(ObjectNode metadata) {
-    if (layout.getDefinition().getPartitionFields().stream().anyMatch(Field::nullable)
+    if (layout.getSpecs().stream().allMatch(PartitionSpec::isPartitioned)
+        && layout
+            .getDefinition()
+            .getPartitionSpec()
+            .listSourceColumns(layout.getDefinition().getSchema())
+            .stream()
+            .anyMatch(Field::nullable)
         && !history.snapshots().stream().allMatch(ExportSnapshot::getExcludesNullPartitions)) {
       ((ArrayNode) metadata.get("partition-specs"))
           .addObject()
-          .put("spec-id", layout.getSpec().specId() + 1)
+          .put("spec-id", layout.getSpecs().size())
           .putArray("fields");
     }
+  }
+
+  /** Iceberg's builder would assign other ids. */
+  private void addSpecs(ObjectNode metadata) {
+    ArrayNode specs = metadata.putArray("partition-specs");
+    layout.getSpecs().forEach(spec -> specs.add(parseObject(PartitionSpecParser.toJson(spec))));
+    metadata.put("default-spec-id", layout.getCurrentSpec().specId());
+    layout.getSpecs().stream()
+        .flatMap(spec -> spec.fields().stream())
+        .mapToInt(PartitionField::fieldId)
+        .max()
+        .ifPresent(id -> metadata.put("last-partition-id", id));
   }
 
   private void addSnapshots(ObjectNode metadata) {
@@ -171,7 +193,7 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
    * So a partition column gets that value as its default, unless an imported file is null in it.
    */
   private void addZeroDefaults(JsonNode schema) {
-    Set<Integer> fieldIds = new HashSet<>(layout.getDefinition().getPartitionFieldIds());
+    Set<Integer> fieldIds = new HashSet<>(layout.listImportedPartitionIds());
     history
         .snapshots()
         .forEach(snapshot -> fieldIds.removeAll(snapshot.getImportedNullFieldIdsList()));

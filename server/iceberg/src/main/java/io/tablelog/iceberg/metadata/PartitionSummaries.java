@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.apache.iceberg.GenericPartitionFieldSummary;
 import org.apache.iceberg.ManifestFile.PartitionFieldSummary;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Comparators;
 import org.apache.iceberg.types.Conversions;
@@ -21,7 +22,7 @@ final class PartitionSummaries {
 
   /** Returns a summary for each partition column. */
   static List<PartitionFieldSummary> summarizeFiles(
-      List<DataFile> sortedFiles, IcebergLayout layout) {
+      List<DataFile> sortedFiles, PartitionSpec spec, IcebergLayout layout) {
     List<DataFile> firstFiles = new ArrayList<>();
     Partition partition = null;
     for (DataFile file : sortedFiles) {
@@ -32,7 +33,7 @@ final class PartitionSummaries {
     }
     Function<DataFile, StructLike> converter = layout.createPartitionConverter();
     List<PartitionFieldSummary> summaries = new ArrayList<>();
-    for (Types.NestedField field : layout.getSpec().partitionType().fields()) {
+    for (Types.NestedField field : spec.partitionType().fields()) {
       List<@Nullable Object> values = new ArrayList<>();
       firstFiles.forEach(
           file -> values.add(converter.apply(file).get(summaries.size(), Object.class)));

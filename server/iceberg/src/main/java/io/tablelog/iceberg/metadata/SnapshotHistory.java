@@ -165,10 +165,12 @@ public record SnapshotHistory(List<ExportSnapshot> snapshots, Map<Integer, Strin
   }
 
   private static boolean hasPartitionTypes(Schema schema, IcebergLayout layout) {
-    return layout.getDefinition().getPartitionFields().stream()
+    return layout.getDefinition().getPartitioning().listFields().stream()
+        .map(field -> layout.getDefinition().getSchema().getField(field.sourceId()))
         .allMatch(
             field ->
-                schema.findType(field.id()).typeId()
+                schema.findType(field.id()) != null
+                    && schema.findType(field.id()).typeId()
                         == layout.getSchema().findType(field.id()).typeId()
                     && schema.columns().stream()
                         .filter(column -> column.name().equalsIgnoreCase(field.name()))

@@ -84,11 +84,14 @@ public final class VectorConverter {
       conversions.add(getByteCount(keys.get(index), files.get(index), layout));
     }
     List<Long> storedByteCounts = Futures.collectResults(conversions).join();
-    FileMetadata.Builder builder =
-        FileMetadata.deleteFileBuilder(layout.getSpec()).ofPositionDeletes();
+    List<FileMetadata.Builder> builders =
+        layout.getSpecs().stream()
+            .map(spec -> FileMetadata.deleteFileBuilder(spec).ofPositionDeletes())
+            .toList();
     Function<DataFile, StructLike> partitions = layout.createPartitionConverter();
     List<DeleteFile> deleteFiles = new ArrayList<>();
     for (int index = 0; index < files.size(); index++) {
+      FileMetadata.Builder builder = builders.get(layout.getSpec(files.get(index)).specId());
       builder
           .withPath(layout.getLocation(keys.get(index)))
           .withFileSizeInBytes(storedByteCounts.get(index))

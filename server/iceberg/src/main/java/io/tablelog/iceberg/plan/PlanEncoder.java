@@ -58,7 +58,7 @@ record PlanEncoder(
       json.writeEndArray();
       json.writeArrayFieldStart("delete-files");
       for (DeleteFile deleteFile : deleteFiles.subList(0, deleteCount)) {
-        ContentFileParser.toJson(deleteFile, layout.getSpec(), json);
+        ContentFileParser.toJson(deleteFile, layout.getSpecs().get(deleteFile.specId()), json);
       }
       json.writeEndArray();
       // A resume token is the sort key of the next file.
@@ -82,7 +82,7 @@ record PlanEncoder(
       throws IOException {
     json.writeStartObject();
     json.writeFieldName("data-file");
-    ContentFileParser.toJson(file, layout.getSpec(), json);
+    ContentFileParser.toJson(file, layout.getSpecs().get(file.specId()), json);
     if (deleteIndex >= 0) {
       json.writeArrayFieldStart("delete-file-references");
       json.writeNumber(deleteIndex);

@@ -187,8 +187,7 @@ public final class ScanPlanner {
         request.build(),
         new PlanEncoder(
             scan,
-            ResidualFilters.createFilters(
-                filter, columns, layout.getDefinition().getPartitionFieldIds()),
+            ResidualFilters.createFilters(filter, columns, layout.listImportedPartitionIds()),
             layout,
             converter.andThen(
                 file -> statisticsIds.map(ids -> retainStatistics(file, ids)).orElse(file)),
