@@ -1,5 +1,11 @@
 package io.tablelog.cli;
 
+import java.util.function.Function;
+import com.google.common.hash.Hashing;
+import io.tablelog.client.PermissionDeniedException;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -159,6 +165,32 @@ class UpsertCommandTest {
     assertThat(Files.readString(Path.of("src/test/java/io/tablelog/cli/UpsertCommandTest.java")))
         .containsIgnoringWhitespaces(
             Iterables.getOnlyElement(Examples.readBlocks("docs/upserts.md", "java")));
+  }
+
+  @Test
+  void sharesNoSequencerBetweenPrincipals() throws IOException {
+    String warehouse = directory.resolve("warehouse").toString();
+    String tokens =
+        Stream.of("read", "write")
+            .map(right -> "{\"principal\": \"%1$s\", \"token_sha256\": \"%2$s\", \"rights\": {\"tags\": \"%1$s\"}}"
+                .formatted(right, Hashing.sha256().hashString(right, StandardCharsets.UTF_8)))
+            .toList()
+            .toString();
+    try (TableServer server =
+        TableServer.startServer(ServerSettings.builder(warehouse).setTokenFile(Path.of(writeFile("tokens.json", tokens))).setWarmsUp(false).build())) {
+      Function<String, Catalog> openCatalog =
+          token -> Catalog.builder().setWarehouse(warehouse).setServers(List.of(server.getAddress())).setToken(token).setTls(false).build();
+      try (Catalog writer = openCatalog.apply("write");
+          Catalog reader = openCatalog.apply("read")) {
+        Table table = writer.loadTable("tags");
+        KeyedTable.of(table).commitWithoutBatchId(ChangeBatch.builder(table.getDefinition()).addUpsert(Map.of("id", 1, "tag", "a")).build());
+        KeyedTable readOnly = KeyedTable.of(reader.loadTable("tags"));
+        ChangeBatch delete = ChangeBatch.builder(table.getDefinition()).addDelete(Map.of("id", 1)).build();
+
+        assertThatThrownBy(() -> readOnly.commitWithoutBatchId(delete)).isInstanceOf(PermissionDeniedException.class);
+        assertThat(readOnly.lookUpRows(Map.of("id", 1))).hasSize(1);
+      }
+    }
   }
 
   private String writeFile(String name, String text) throws IOException {
