@@ -1,16 +1,13 @@
 package io.tablelog.cli;
 
-import java.util.function.Function;
-import com.google.common.hash.Hashing;
-import io.tablelog.client.PermissionDeniedException;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.PreviousBatch;
 import io.tablelog.client.Table;
 import io.tablelog.sequencer.ChangeBatch;
@@ -19,6 +16,7 @@ import io.tablelog.server.ServerSettings;
 import io.tablelog.server.TableServer;
 import io.tablelog.testing.Examples;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -26,6 +24,8 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -172,22 +172,41 @@ class UpsertCommandTest {
     String warehouse = directory.resolve("warehouse").toString();
     String tokens =
         Stream.of("read", "write")
-            .map(right -> "{\"principal\": \"%1$s\", \"token_sha256\": \"%2$s\", \"rights\": {\"tags\": \"%1$s\"}}"
-                .formatted(right, Hashing.sha256().hashString(right, StandardCharsets.UTF_8)))
+            .map(
+                right ->
+                    "{\"principal\": \"%1$s\", \"token_sha256\": \"%2$s\", \"rights\": {\"tags\": \"%1$s\"}}"
+                        .formatted(
+                            right, Hashing.sha256().hashString(right, StandardCharsets.UTF_8)))
             .toList()
             .toString();
     try (TableServer server =
-        TableServer.startServer(ServerSettings.builder(warehouse).setTokenFile(Path.of(writeFile("tokens.json", tokens))).setWarmsUp(false).build())) {
+        TableServer.startServer(
+            ServerSettings.builder(warehouse)
+                .setTokenFile(Path.of(writeFile("tokens.json", tokens)))
+                .setWarmsUp(false)
+                .build())) {
       Function<String, Catalog> openCatalog =
-          token -> Catalog.builder().setWarehouse(warehouse).setServers(List.of(server.getAddress())).setToken(token).setTls(false).build();
+          token ->
+              Catalog.builder()
+                  .setWarehouse(warehouse)
+                  .setServers(List.of(server.getAddress()))
+                  .setToken(token)
+                  .setTls(false)
+                  .build();
       try (Catalog writer = openCatalog.apply("write");
           Catalog reader = openCatalog.apply("read")) {
         Table table = writer.loadTable("tags");
-        KeyedTable.of(table).commitWithoutBatchId(ChangeBatch.builder(table.getDefinition()).addUpsert(Map.of("id", 1, "tag", "a")).build());
+        KeyedTable.of(table)
+            .commitWithoutBatchId(
+                ChangeBatch.builder(table.getDefinition())
+                    .addUpsert(Map.of("id", 1, "tag", "a"))
+                    .build());
         KeyedTable readOnly = KeyedTable.of(reader.loadTable("tags"));
-        ChangeBatch delete = ChangeBatch.builder(table.getDefinition()).addDelete(Map.of("id", 1)).build();
+        ChangeBatch delete =
+            ChangeBatch.builder(table.getDefinition()).addDelete(Map.of("id", 1)).build();
 
-        assertThatThrownBy(() -> readOnly.commitWithoutBatchId(delete)).isInstanceOf(PermissionDeniedException.class);
+        assertThatThrownBy(() -> readOnly.commitWithoutBatchId(delete))
+            .isInstanceOf(PermissionDeniedException.class);
         assertThat(readOnly.lookUpRows(Map.of("id", 1))).hasSize(1);
       }
     }

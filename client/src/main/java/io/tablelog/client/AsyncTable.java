@@ -483,15 +483,7 @@ public final class AsyncTable {
             .thenCompose(
                 head -> {
                   TableDefinition definition = head.getDefinition().applyChanges(changes);
-                  CommitRequest.Builder request = CommitRequest.newBuilder();
-                  request
-                      .getRecordBuilder()
-                      .getEntryBuilder()
-                      .getAlterBuilder()
-                      .setBaseDefinitionVersion(head.getDefinitionVersion())
-                      .setDefinition(definition.toProto());
-                  return session
-                      .sendCommit(session.labelRequest(request, generateBatchId(), "alter"))
+                  return commitAlteration(head, definition, List.of(changes))
                       .thenApply(
                           committed -> {
                             session.recordDefinition(committed.version(), definition);
@@ -504,5 +496,27 @@ public final class AsyncTable {
             attempt,
             CommitConflictException.class,
             conflict -> attemptAlter(changes, attemptCount + 1));
+  }
+
+  private CompletableFuture<Committed> commitAlteration(
+      Snapshot head, TableDefinition definition, List<SchemaChange> changes) {
+    if (!KeyPromotion.listPromotedColumns(head.getDefinition(), definition).isEmpty()) {
+      return beginTransaction(head)
+          .thenCompose(
+              transaction ->
+                  Failures.callTranslated(() -> KeyPromotion.commitChanges(transaction, changes))
+                      .whenComplete(
+                          (committed, failure) -> {
+                            var unused = transaction.close();
+                          }));
+    }
+    CommitRequest.Builder request = CommitRequest.newBuilder();
+    request
+        .getRecordBuilder()
+        .getEntryBuilder()
+        .getAlterBuilder()
+        .setBaseDefinitionVersion(head.getDefinitionVersion())
+        .setDefinition(definition.toProto());
+    return session.sendCommit(session.labelRequest(request, generateBatchId(), "alter"));
   }
 }

@@ -139,10 +139,18 @@ public final class AsyncTransaction {
   }
 
   public void setSchemaChanges(List<SchemaChange> changes) {
+    setSchemaChanges(changes, /* provesNotNull= */ false);
+  }
+
+  void setSchemaChanges(List<SchemaChange> changes, boolean provesNotNull) {
     synchronized (commit) {
       commit.checkModifiable();
       TableDefinition altered =
           snapshot.getDefinition().applyChanges(changes.toArray(SchemaChange[]::new));
+      checkArgument(
+          provesNotNull
+              || KeyPromotion.listPromotedColumns(snapshot.getDefinition(), altered).isEmpty(),
+          "Only Table.alterTable can add a nullable column to a primary key");
       if (alteration != null && mayHaveFiles()) {
         replacedAlterationChecks.add(alteredFieldsCheck);
       }

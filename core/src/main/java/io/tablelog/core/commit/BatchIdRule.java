@@ -16,9 +16,17 @@ final class BatchIdRule {
     // The key of a group is generated even if all of its members are named.
     if (entry.hasData()
         && entry.getData().getKind() != DataChange.Kind.COMPACTION
-        && entry.getMembersCount() == 0) {
+        && entry.getMembersCount() == 0
+        && !isPartOfAlteration(entry)) {
       checkWriterId(entry.getBatch().getWriterId(), header);
     }
+  }
+
+  /** An alteration that depends on a read commits with an empty data entry. */
+  private static boolean isPartOfAlteration(Entry entry) {
+    return entry.getOperation().equals("alter")
+        && entry.getData().getAdded().getFileCount() == 0
+        && entry.getData().getRemoved().getFileCount() == 0;
   }
 
   static void checkWriterId(String writerId, TableHeaderOrBuilder header) {

@@ -247,6 +247,7 @@ final class RecordRules {
         && change.getRestoredVersion() < header.getRetention().getVersion()) {
       return refuseExpiredVersion(change.getRestoredVersion());
     }
+    KeyRules.checkAddedFiles(commit, definition);
     // The imports of a replaced table do not count.
     boolean extendsTable = commit.record().getEntry().getBatch().getIncarnation() != 0;
     return change.getKind() == DataChange.Kind.IMPORT && extendsTable

@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fieldIds top-level scalar columns that are not null and not floating-point
  * @param sequenceFieldId the column that orders the changes of one key, or 0 if there is none
+ * @param promotedFieldIds the key columns that were nullable, and become so again without the key
  */
-public record PrimaryKey(List<Integer> fieldIds, int sequenceFieldId) implements Serializable {
+public record PrimaryKey(
+    List<Integer> fieldIds, int sequenceFieldId, List<Integer> promotedFieldIds)
+    implements Serializable {
   private static final Set<Type> SEQUENCE_TYPES =
       Set.of(
           PrimitiveType.INT,
@@ -27,6 +30,9 @@ public record PrimaryKey(List<Integer> fieldIds, int sequenceFieldId) implements
 
   public PrimaryKey {
     fieldIds = List.copyOf(fieldIds);
+    promotedFieldIds = List.copyOf(promotedFieldIds);
+    checkArgument(
+        fieldIds.containsAll(promotedFieldIds), "A promoted column is not in the primary key");
     checkArgument(!fieldIds.isEmpty(), "A primary key needs at least one column");
     checkArgument(
         Set.copyOf(fieldIds).size() == fieldIds.size(), "A primary key column is repeated");
@@ -34,21 +40,34 @@ public record PrimaryKey(List<Integer> fieldIds, int sequenceFieldId) implements
         !fieldIds.contains(sequenceFieldId), "The sequence column cannot be in the primary key");
   }
 
-  static PrimaryKey resolveNames(
-      Schema schema, List<String> columns, @Nullable String sequenceColumn) {
-    return new PrimaryKey(
-        columns.stream().map(name -> schema.getField(name).id()).toList(),
-        sequenceColumn == null ? 0 : schema.getField(sequenceColumn).id());
+  /** Creates a key whose columns have never been nullable. */
+  public PrimaryKey(List<Integer> fieldIds, int sequenceFieldId) {
+    this(fieldIds, sequenceFieldId, List.of());
   }
 
-  /** Returns {@code schema} with the key's columns not null. */
-  Schema requireValues(Schema schema) {
+  /** Returns a key that promotes those of {@code columns} which are nullable in {@code schema}. */
+  static PrimaryKey resolveNames(
+      Schema schema, List<String> columns, @Nullable String sequenceColumn) {
+    List<Field> fields = columns.stream().map(schema::getField).toList();
+    return new PrimaryKey(
+        fields.stream().map(Field::id).toList(),
+        sequenceColumn == null ? 0 : schema.getField(sequenceColumn).id(),
+        fields.stream().filter(Field::nullable).map(Field::id).toList());
+  }
+
+  /** Returns whether {@code other} has the same key columns and sequence column. */
+  public boolean hasColumnsOf(PrimaryKey other) {
+    return fieldIds.equals(other.fieldIds) && sequenceFieldId == other.sequenceFieldId;
+  }
+
+  /** Returns {@code schema} with the given nullability of the promoted columns. */
+  Schema applyNullability(Schema schema, boolean nullable) {
     return new Schema(
         schema.getFields().stream()
             .map(
                 field ->
-                    fieldIds.contains(field.id())
-                        ? new Field(field.id(), field.name(), field.type(), false)
+                    promotedFieldIds.contains(field.id())
+                        ? new Field(field.id(), field.name(), field.type(), nullable)
                         : field)
             .toList());
   }
@@ -97,10 +116,12 @@ public record PrimaryKey(List<Integer> fieldIds, int sequenceFieldId) implements
     return PrimaryKeyProto.newBuilder()
         .addAllFieldIds(fieldIds)
         .setSequenceFieldId(sequenceFieldId)
+        .addAllPromotedFieldIds(promotedFieldIds)
         .build();
   }
 
   static PrimaryKey fromProto(PrimaryKeyProto proto) {
-    return new PrimaryKey(proto.getFieldIdsList(), proto.getSequenceFieldId());
+    return new PrimaryKey(
+        proto.getFieldIdsList(), proto.getSequenceFieldId(), proto.getPromotedFieldIdsList());
   }
 }

@@ -74,7 +74,8 @@ public sealed interface SchemaChange extends Serializable {
   record MakeNullable(List<String> path) implements SchemaChange {}
 
   /**
-   * Sets the {@link PrimaryKey}, whose columns must be not null. It does not check for duplicates.
+   * Sets the {@link PrimaryKey}, without a check for duplicates. A nullable column becomes not null
+   * while it is in the key, which needs statistics that show no null in any file.
    */
   record SetPrimaryKey(List<String> columns, @Nullable String sequenceColumn)
       implements SchemaChange {}

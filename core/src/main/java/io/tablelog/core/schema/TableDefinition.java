@@ -139,16 +139,18 @@ public final class TableDefinition implements Serializable {
    */
   public TableDefinition withPrimaryKey(List<String> columns, @Nullable String sequenceColumn) {
     PrimaryKey key = PrimaryKey.resolveNames(schema, columns, sequenceColumn);
-    return fromProto(
-            toProto().toBuilder()
-                .clearFields()
-                .addAllFields(FieldCodec.encodeFields(key.requireValues(schema).getFields()))
-                .build())
-        .replacePrimaryKey(key);
+    return replacePrimaryKey(
+        key.applyNullability(schema, false), new PrimaryKey(key.fieldIds(), key.sequenceFieldId()));
   }
 
-  TableDefinition replacePrimaryKey(@Nullable PrimaryKey key) {
-    return new TableDefinition(schema, partitioning, lastFieldId, properties, retiredNames, key);
+  private TableDefinition dropPrimaryKey() {
+    return primaryKey == null
+        ? this
+        : replacePrimaryKey(primaryKey.applyNullability(schema, true), null);
+  }
+
+  private TableDefinition replacePrimaryKey(Schema newSchema, @Nullable PrimaryKey key) {
+    return new TableDefinition(newSchema, partitioning, lastFieldId, properties, retiredNames, key);
   }
 
   /** Returns the greatest field id ever assigned, including those of dropped fields. */
@@ -241,11 +243,12 @@ public final class TableDefinition implements Serializable {
           schema, partitioning, lastFieldId, updated, retiredNames, primaryKey);
     }
     if (change instanceof SchemaChange.SetPrimaryKey key) {
-      return replacePrimaryKey(
-          PrimaryKey.resolveNames(schema, key.columns(), key.sequenceColumn()));
+      Schema unkeyed = dropPrimaryKey().schema;
+      PrimaryKey resolved = PrimaryKey.resolveNames(unkeyed, key.columns(), key.sequenceColumn());
+      return replacePrimaryKey(resolved.applyNullability(unkeyed, false), resolved);
     }
     if (change instanceof SchemaChange.DropPrimaryKey) {
-      return replacePrimaryKey(null);
+      return dropPrimaryKey();
     }
     int[] lastId = {lastFieldId};
     Schema newSchema = SchemaEditor.applyChange(schema, change, () -> ++lastId[0]);
@@ -304,9 +307,13 @@ public final class TableDefinition implements Serializable {
     }
   }
 
-  private static void checkFieldEvolution(Field previous, Field next) {
+  private void checkFieldEvolution(Field previous, Field next) {
     checkArgument(
-        next.nullable() || !previous.nullable(), "Field '%s' cannot become not null", next.name());
+        next.nullable()
+            || !previous.nullable()
+            || (primaryKey != null && primaryKey.promotedFieldIds().contains(next.id())),
+        "Field '%s' cannot become not null",
+        next.name());
     Type from = previous.type();
     Type to = next.type();
     boolean legal;

@@ -12,7 +12,7 @@ final class PrimaryKeyTest {
       TableDefinition.parseText(
           "id int not null, tag string not null, seen int, score double not null, note string");
   private static final PrimaryKey KEY = new PrimaryKey(List.of(2, 1), 3);
-  private static final TableDefinition KEYED = UNKEYED.replacePrimaryKey(KEY);
+  private static final TableDefinition KEYED = UNKEYED.withPrimaryKey(List.of("tag", "id"), "seen");
 
   @Test
   void storesKeyInDefinition() {
@@ -51,12 +51,13 @@ final class PrimaryKeyTest {
   @Test
   void refusesUnsuitableColumns() {
     Map.of(
-            new PrimaryKey(List.of(4), 0), "floating-point",
-            new PrimaryKey(List.of(1), 5), "Sequence column 'note' has type string")
+            SchemaChange.setPrimaryKey(List.of("score")), "floating-point",
+            SchemaChange.setPrimaryKey(List.of("id"), "note"),
+                "Sequence column 'note' has type string")
         .forEach(
             (key, message) ->
                 assertThatIllegalArgumentException()
-                    .isThrownBy(() -> UNKEYED.replacePrimaryKey(key))
+                    .isThrownBy(() -> UNKEYED.applyChanges(key))
                     .withMessageContaining(message));
   }
 

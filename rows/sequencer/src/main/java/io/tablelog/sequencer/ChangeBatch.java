@@ -140,7 +140,10 @@ public final class ChangeBatch {
    */
   ChangeBatch bindToDefinition(TableDefinition current) {
     checkArgument(
-        current.findPrimaryKey().equals(definition.findPrimaryKey()),
+        current
+            .findPrimaryKey()
+            .filter(definition.findPrimaryKey().orElseThrow()::hasColumnsOf)
+            .isPresent(),
         "The table's primary key or sequence column differs from the one that the change batch was built for");
     if (current.getSchema().equals(definition.getSchema())) {
       return this;

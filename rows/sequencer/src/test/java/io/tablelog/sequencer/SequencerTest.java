@@ -237,14 +237,17 @@ final class SequencerTest {
   @Test
   void writesFilesAgainAfterLosingLease() {
     createTable(null);
-    CompletableFuture<Committed> paused = store.pauseAtUpload(() -> submitBatch(createBatch(List.of(addUpsert(1, "a")))));
+    CompletableFuture<Committed> paused =
+        store.pauseAtUpload(() -> submitBatch(createBatch(List.of(addUpsert(1, "a")))));
     long leaseId = Iterables.getOnlyElement(table.getLeases()).id();
 
     table.releaseLease(leaseId);
     store.resumeUploads();
 
     assertThat(paused.join().duplicate()).isFalse();
-    assertThat(table.getSnapshot().scanFiles(Predicates.alwaysTrue())).singleElement().matches(file -> file.findUpload().leaseId() != leaseId);
+    assertThat(table.getSnapshot().scanFiles(Predicates.alwaysTrue()))
+        .singleElement()
+        .matches(file -> file.findUpload().leaseId() != leaseId);
   }
 
   @Test
