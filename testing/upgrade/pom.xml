@@ -12,7 +12,7 @@
   </parent>
 
   <artifactId>tablelog-upgrade-check</artifactId>
-  <description>Runs this build beside the archive of the release that has format version 1.</description>
+  <description>Runs this build beside the archives of the earlier releases.</description>
 
   <properties>
     <jar.skipIfEmpty>true</jar.skipIfEmpty>

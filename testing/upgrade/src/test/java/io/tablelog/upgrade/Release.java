@@ -17,6 +17,8 @@ enum Release {
    * The archive of the release with format version 2, which {@code upgrade.secondArchive} names.
    */
   SECOND,
+  /** The archive of commit 6a28fa52, which {@code upgrade.thirdArchive} names. */
+  THIRD,
   /** This checkout. */
   NEW;
 

@@ -3,6 +3,7 @@ package io.tablelog.upgrade;
 import static io.tablelog.upgrade.ClientProgram.TABLE;
 import static io.tablelog.upgrade.Release.NEW;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.google.common.collect.Streams;
 import io.tablelog.client.BatchId;
@@ -22,6 +23,7 @@ class RollingUpgradeIT extends UpgradeFixture {
 
   @Test
   void refusesAServerThatCannotCheckTheDefinition() throws Exception {
+    assumeFalse(getOldRelease() == Release.THIRD, "Its servers check the definition");
     List<String> servers = allocateAddresses(1);
     startServer(getOldRelease(), servers, 0);
     List<String> append = List.of("append", TABLE, writeRows("1,a"), "--no-batch-id");

@@ -3,8 +3,7 @@ package io.tablelog.upgrade;
 import static io.tablelog.upgrade.ClientProgram.TABLE;
 
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
 /**
  * A table of format version 2 works with any mix of this build and the release that introduced that
@@ -16,9 +15,12 @@ class SecondReleaseIT extends RollingUpgradeIT {
     return Release.SECOND;
   }
 
-  @ParameterizedTest
-  @CsvSource("SECOND, NEW")
-  void runsEveryJobAndStaysUsableForBothReleases(Release client, Release server) throws Exception {
+  @Test
+  void runsEveryJobAndStaysUsableForBothReleases() throws Exception {
+    runEveryJob(getOldRelease(), Release.NEW);
+  }
+
+  final void runEveryJob(Release client, Release server) throws Exception {
     List<String> servers = allocateAddresses(1);
     JavaProcess serverProcess = startServer(server, servers, 0);
     String[] append = {

@@ -39,6 +39,7 @@ abstract class UpgradeFixture {
   static void extractOldRelease() throws Exception {
     Release.OLD.extractArchive("upgrade.archive");
     Release.SECOND.extractArchive("upgrade.secondArchive");
+    Release.THIRD.extractArchive("upgrade.thirdArchive");
   }
 
   /** Returns the release that creates the table. */
