@@ -93,8 +93,8 @@ public abstract class TablelogSink implements Sink<Row> {
 
     /**
      * Names the job, so that a start without its state fails instead of writing its rows again. By
-     * default a job with checkpoints derives an id from its operators, and keeps it in its state.
-     * Any other job gets a random id.
+     * default a job with checkpoints keeps the id in its state, or else becomes the table's one
+     * default stream. Any other job gets a random id.
      */
     public Builder setWriterId(String id) {
       writerId = BatchId.of(id, 0).writerId();
