@@ -19,6 +19,8 @@ Bytes and time do not decide it. Versions do. With empty entries, every version 
 and the search for undone batches would each need a rule for them. A transaction that advances, a streaming source and the export would page through 400 times as many entries, and the commit loop's limit of
 8,192 unchecked entries would pass in four seconds. With members, none of those changes. The price is a reader feature.
 
+A single append pays for one more map and the test for features. In six alternating runs on a memory store, it took 45 to 58 µs of processor time in release `6a28fa52` (median 46), and 44 to 65 µs with groups (median 48).
+
 ## Cold lookups
 
 After a failover, the committer knows no writer's highest batch. It looks up all unknown keys of a request at once, outside the loop. The segments' indexes hold each writer's highest record, so the lookups share their reads.
