@@ -38,6 +38,7 @@
     <module>connectors/spark</module>
     <module>connectors/flink</module>
     <module>cli</module>
+    <module>testing/local-cluster</module>
     <module>testing/conformance</module>
     <module>testing/bench</module>
     <module>testing/bench-peers</module>
@@ -280,6 +281,11 @@
       </dependency>
       <dependency>
         <groupId>io.tablelog</groupId>
+        <artifactId>tablelog-local-cluster</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tablelog</groupId>
         <artifactId>tablelog-bench</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -316,6 +322,10 @@
   <build>
     <pluginManagement>
       <plugins>
+        <plugin>
+          <artifactId>maven-assembly-plugin</artifactId>
+          <version>3.8.0</version>
+        </plugin>
         <plugin>
           <artifactId>maven-clean-plugin</artifactId>
           <version>3.5.0</version>
@@ -569,6 +579,7 @@
       <id>release</id>
       <modules>
         <module>distribution</module>
+        <module>distribution/server</module>
       </modules>
       <build>
         <plugins>

@@ -6,23 +6,10 @@
   <formats>
     <format>tar.gz</format>
   </formats>
+  <componentDescriptors>
+    <componentDescriptor>product.xml</componentDescriptor>
+  </componentDescriptors>
   <fileSets>
-    <fileSet>
-      <directory>bin</directory>
-      <fileMode>0755</fileMode>
-    </fileSet>
-    <fileSet>
-      <directory>${project.basedir}/..</directory>
-      <outputDirectory>.</outputDirectory>
-      <includes>
-        <include>CHANGELOG.md</include>
-        <include>CONTRIBUTING.md</include>
-        <include>LICENSE</include>
-        <include>README.md</include>
-        <include>docs/**</include>
-        <include>journal/**</include>
-      </includes>
-    </fileSet>
     <fileSet>
       <directory>${project.basedir}/../testing/workloads</directory>
       <outputDirectory>workloads</outputDirectory>
@@ -38,36 +25,4 @@
       <outputDirectory>connectors</outputDirectory>
     </file>
   </files>
-  <dependencySets>
-    <dependencySet>
-      <outputDirectory>lib</outputDirectory>
-      <useProjectArtifact>false</useProjectArtifact>
-      <scope>runtime</scope>
-      <excludes>
-        <exclude>org.duckdb:*</exclude>
-      </excludes>
-    </dependencySet>
-    <!-- DuckDB's full jar copies its native library into the temporary directory on every start, where a
-         killed process leaves it. The "nolib" jar loads the library from its own directory. -->
-    <dependencySet>
-      <outputDirectory>lib</outputDirectory>
-      <useProjectArtifact>false</useProjectArtifact>
-      <includes>
-        <include>org.duckdb:duckdb_jdbc:jar:nolib:*</include>
-      </includes>
-    </dependencySet>
-    <dependencySet>
-      <outputDirectory>lib</outputDirectory>
-      <useProjectArtifact>false</useProjectArtifact>
-      <includes>
-        <include>org.duckdb:*</include>
-      </includes>
-      <unpack>true</unpack>
-      <unpackOptions>
-        <includes>
-          <include>libduckdb_java.*</include>
-        </includes>
-      </unpackOptions>
-    </dependencySet>
-  </dependencySets>
 </assembly>

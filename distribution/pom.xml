@@ -14,6 +14,10 @@
   <packaging>pom</packaging>
   <description>The archive with bin/tablelog, its jars and the manual.</description>
 
+  <properties>
+    <repository.directory>${project.basedir}/..</repository.directory>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -60,7 +64,6 @@
     <plugins>
       <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
-        <version>3.8.0</version>
         <executions>
           <execution>
             <phase>package</phase>

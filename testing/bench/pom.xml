@@ -22,7 +22,7 @@
     </dependency>
     <dependency>
       <groupId>io.tablelog</groupId>
-      <artifactId>tablelog-cli</artifactId>
+      <artifactId>tablelog-local-cluster</artifactId>
     </dependency>
     <dependency>
       <groupId>io.tablelog</groupId>

@@ -26,7 +26,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tablelog</groupId>
-      <artifactId>tablelog-cli</artifactId>
+      <artifactId>tablelog-local-cluster</artifactId>
       <scope>test</scope>
     </dependency>
     <!-- The engines run in other processes, with their own class paths. -->

@@ -22,7 +22,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tablelog</groupId>
-      <artifactId>tablelog-cli</artifactId>
+      <artifactId>tablelog-local-cluster</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -3,8 +3,6 @@ package io.tablelog.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tablelog.cli.cluster.ClusterCommand;
-import io.tablelog.cli.demo.DemoCommand;
 import io.tablelog.cli.doctor.DoctorCommand;
 import io.tablelog.cli.framework.CommandPlugin;
 import io.tablelog.cli.framework.Console;
@@ -41,7 +39,6 @@ import io.tablelog.cli.table.TablesCommand;
 import io.tablelog.cli.table.UpgradeCommand;
 import io.tablelog.cli.table.VerifyCommand;
 import io.tablelog.core.unit.Units;
-import io.tablelog.simulator.StorageNodeCommand;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -52,6 +49,7 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -89,7 +87,6 @@ import picocli.CommandLine.TypeConversionException;
 public final class Main implements Invocation {
   private static final List<Class<?>> BUILT_IN_COMMANDS =
       List.of(
-          DemoCommand.class,
           CreateCommand.class,
           AppendCommand.class,
           UpsertCommand.class,
@@ -119,9 +116,7 @@ public final class Main implements Invocation {
           VerifyCommand.class,
           RepairCommand.class,
           DoctorCommand.class,
-          ServerCommand.class,
-          StorageNodeCommand.class,
-          ClusterCommand.class);
+          ServerCommand.class);
 
   @Mixin private final GlobalOptions options;
   private final Console console;
@@ -217,11 +212,17 @@ public final class Main implements Invocation {
     List<Class<?>> commands = new ArrayList<>(BUILT_IN_COMMANDS);
     ServiceLoader.load(CommandPlugin.class).stream()
         .forEach(provider -> commands.add(provider.type()));
+    commands.sort(Comparator.comparingInt(Main::getHelpOrder));
     List<Class<?>> namedCommands =
         commands.stream()
             .filter(command -> arguments.contains(command.getAnnotation(Command.class).name()))
             .toList();
     return namedCommands.isEmpty() ? commands : namedCommands;
+  }
+
+  private static int getHelpOrder(Class<?> command) {
+    CommandPlugin.HelpOrder order = command.getAnnotation(CommandPlugin.HelpOrder.class);
+    return order == null ? 0 : order.value();
   }
 
   /** Treats no arguments as "--help", and "help COMMAND" as "COMMAND --help". */

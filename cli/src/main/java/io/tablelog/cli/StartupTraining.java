@@ -4,15 +4,11 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tablelog.server.ServerSettings;
 import io.tablelog.server.TableServer;
-import io.tablelog.simulator.InProcessCluster;
-import io.tablelog.simulator.fault.LatencyProfile;
-import io.tablelog.storage.s3.S3Settings;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -21,42 +17,33 @@ import java.util.Map;
  * that they load in a class data sharing archive.
  */
 public final class StartupTraining {
-  private static final String BUCKET = "training";
-
   private StartupTraining() {}
 
   public static void main(String[] arguments) throws IOException {
     Path directory = Files.createTempDirectory("tablelog-training-");
-    try (InProcessCluster storage =
-        InProcessCluster.startCluster(
-            1, directory.resolve("storage"), LatencyProfile.NONE, BUCKET)) {
-      String rowsFile =
-          Files.writeString(directory.resolve("rows.csv"), "id,tag\n1,a\n").toString();
-      Map<String, String> environment = new HashMap<>();
-      environment.put("TABLELOG_WAREHOUSE", "s3://" + BUCKET);
-      environment.put(S3Settings.ENDPOINTS_VARIABLE, storage.getEndpoints().get(0).toString());
-      environment.put("AWS_ACCESS_KEY_ID", "training");
-      environment.put("AWS_SECRET_ACCESS_KEY", "training");
-      runCommands(environment, rowsFile);
-
-      String warehouse = directory.resolve("warehouse").toString();
-      try (TableServer server =
-          TableServer.startServer(
-              ServerSettings.builder(warehouse)
-                  .setPort(0)
-                  .setHttpPort(0)
-                  .setWarmsUp(false)
-                  .build())) {
-        runCommands(
-            Map.of("TABLELOG_WAREHOUSE", warehouse, "TABLELOG_SERVERS", server.getAddress()),
-            rowsFile);
-      }
+    String warehouse = directory.resolve("warehouse").toString();
+    try (TableServer server =
+        TableServer.startServer(
+            ServerSettings.builder(warehouse)
+                .setPort(0)
+                .setHttpPort(0)
+                .setWarmsUp(false)
+                .build())) {
+      runCommands(
+          Map.of("TABLELOG_WAREHOUSE", warehouse, "TABLELOG_SERVERS", server.getAddress()),
+          directory);
     } finally {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
 
-  private static void runCommands(Map<String, String> environment, String rowsFile) {
+  /**
+   * Runs the commands on the warehouse of {@code environment}, with input files in {@code
+   * directory}.
+   */
+  public static void runCommands(Map<String, String> environment, Path directory)
+      throws IOException {
+    String rowsFile = Files.writeString(directory.resolve("rows.csv"), "id,tag\n1,a\n").toString();
     List<List<String>> commandLines =
         List.of(
             List.of("--help"),

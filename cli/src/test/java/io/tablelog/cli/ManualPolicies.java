@@ -77,8 +77,12 @@ public final class ManualPolicies {
   }
 
   private static List<String> readRow(String start) throws IOException {
+    Path repository = Path.of("").toAbsolutePath();
+    while (!Files.exists(repository.resolve("mvnw"))) {
+      repository = repository.getParent();
+    }
     String row =
-        Files.readAllLines(Path.of("../docs/operations.md")).stream()
+        Files.readAllLines(repository.resolve("docs/operations.md")).stream()
             .dropWhile(line -> !line.endsWith("# IAM"))
             .filter(line -> line.startsWith("| " + start))
             .findFirst()

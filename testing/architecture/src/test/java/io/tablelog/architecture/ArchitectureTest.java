@@ -4,15 +4,15 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPac
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
-import static java.util.Map.entry;
+import static io.tablelog.architecture.Modules.REPOSITORY;
+import static io.tablelog.architecture.Modules.findAllowedModules;
+import static io.tablelog.architecture.Modules.findModule;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tngtech.archunit.ArchConfiguration;
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.Dependency;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
-import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,49 +26,10 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
-  private static final Path REPOSITORY = Path.of("../..").toAbsolutePath().normalize();
-
-  /** A module may use these modules and, transitively, those that they may use. */
-  private static final Map<String, List<String>> ALLOWED_DEPENDENCIES =
-      Map.ofEntries(
-          entry("testing/test-support", List.of()),
-          entry("testing/simulator", List.of()),
-          entry("storage/api", List.of()),
-          entry("storage/s3", List.of("storage/api")),
-          entry("core", List.of("storage/api")),
-          entry("protocol", List.of("core")),
-          entry("client", List.of("protocol", "storage/s3")),
-          entry("rows/parquet", List.of("client")),
-          entry("rows/jobs", List.of("rows/parquet")),
-          entry("rows/planner", List.of("rows/jobs")),
-          entry("rows/sequencer", List.of("rows/planner")),
-          entry("rows/data", List.of("rows/sequencer")),
-          entry("rows/maintenance", List.of("rows/jobs")),
-          entry("server/iceberg", List.of("rows/parquet")),
-          entry("server", List.of("rows/maintenance", "server/iceberg")),
-          entry("connectors/spark", List.of("rows/planner")),
-          entry("connectors/flink", List.of("rows/jobs")),
-          entry("cli", List.of("rows/data", "server", "testing/simulator")),
-          entry("testing/promise-check", List.of("cli")),
-          entry("testing/bench", List.of("cli")),
-          entry("testing/bench-peers", List.of("testing/bench")));
-
-  private static JavaClasses classes;
-
-  @BeforeAll
-  static void importClasses() {
-    ArchConfiguration.get().setResolveMissingDependenciesFromClassPath(false);
-    classes =
-        new ClassFileImporter()
-            .importPaths(
-                ALLOWED_DEPENDENCIES.keySet().stream()
-                    .map(module -> REPOSITORY.resolve(module + "/target/classes"))
-                    .toList());
-  }
+  private final JavaClasses classes = Modules.CLASSES;
 
   @Test
   void coversEveryProductModule() throws IOException {
@@ -98,6 +59,35 @@ class ArchitectureTest {
       }
     }
     assertThat(violations).isEmpty();
+  }
+
+  /** A directory such as {@code rows} groups modules, and must be a layer as a whole. */
+  @Test
+  void hasNoCyclesBetweenRootDirectories() {
+    Map<String, Set<String>> usedDirectories = new HashMap<>();
+    for (String module : Modules.ALLOWED_DEPENDENCIES.keySet()) {
+      findAllowedModules(module).stream()
+          .map(ArchitectureTest::getRootDirectory)
+          .forEach(
+              usedDirectories.computeIfAbsent(getRootDirectory(module), key -> new HashSet<>())
+                  ::add);
+    }
+    List<String> layers =
+        List.of(
+            "storage",
+            "core",
+            "protocol",
+            "client",
+            "rows",
+            "server",
+            "connectors",
+            "cli",
+            "testing");
+    usedDirectories.forEach(
+        (directory, used) ->
+            assertThat(used)
+                .as(directory)
+                .isSubsetOf(layers.subList(0, layers.indexOf(directory) + 1)));
   }
 
   @Test
@@ -179,17 +169,7 @@ class ArchitectureTest {
         .check(classes);
   }
 
-  private static String findModule(JavaClass javaClass) {
-    String path =
-        REPOSITORY.relativize(Path.of(javaClass.getSource().orElseThrow().getUri())).toString();
-    return path.substring(0, path.indexOf("/target/"));
-  }
-
-  private static Set<String> findAllowedModules(String module) {
-    Set<String> modules = new HashSet<>(Set.of(module));
-    ALLOWED_DEPENDENCIES
-        .get(module)
-        .forEach(dependency -> modules.addAll(findAllowedModules(dependency)));
-    return modules;
+  private static String getRootDirectory(String module) {
+    return Path.of(module).getName(0).toString();
   }
 }

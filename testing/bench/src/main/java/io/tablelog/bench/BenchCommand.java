@@ -40,6 +40,7 @@ import picocli.CommandLine.Parameters;
       "  tablelog bench workloads/smoke.json --report smoke-report.json",
       "  tablelog bench workloads/kobalt.json --report report.json --preload saved"
     })
+@CommandPlugin.HelpOrder(3)
 public final class BenchCommand extends BaseCommand implements CommandPlugin {
   @Parameters(paramLabel = "WORKLOAD", description = "A workload file.")
   private Path workloadFile;

@@ -31,7 +31,7 @@ import picocli.CommandLine.Spec;
     optionListHeading = "%n",
     footerHeading = "%nExamples:%n",
     footer = "  tablelog storage-node --data-directory /tmp/storage --bucket tablelog")
-public final class StorageNodeCommand implements Callable<Integer> {
+public class StorageNodeCommand implements Callable<Integer> {
   /** Keeps an idle node small. The heap grows on demand, and is mostly bodies in transit. */
   private static final List<String> JVM_OPTIONS =
       List.of(

@@ -1,6 +1,7 @@
 package io.tablelog.cli.cluster;
 
 import io.tablelog.cli.framework.BaseCommand;
+import io.tablelog.cli.framework.CommandPlugin;
 import io.tablelog.simulator.SimulatorAdmin;
 import io.tablelog.simulator.admin.AdminProtocol;
 import io.tablelog.simulator.fault.Faults;
@@ -32,7 +33,8 @@ import picocli.CommandLine.Parameters;
       ClusterCommand.SetFaults.class,
       ClusterCommand.Down.class
     })
-public final class ClusterCommand {
+@CommandPlugin.HelpOrder(2)
+public final class ClusterCommand implements CommandPlugin {
   private abstract static class Subcommand extends BaseCommand {
     @Option(
         names = "--directory",

@@ -9,6 +9,7 @@ import io.tablelog.cli.cluster.LocalCluster;
 import io.tablelog.cli.demo.DemoChecker.Check;
 import io.tablelog.cli.framework.BaseCommand;
 import io.tablelog.cli.framework.CommandFailedException;
+import io.tablelog.cli.framework.CommandPlugin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +31,8 @@ import picocli.CommandLine.Option;
       "  tablelog demo",
       "  tablelog demo --directory /tmp/demo && tablelog cluster up --directory /tmp/demo"
     })
-public final class DemoCommand extends BaseCommand {
+@CommandPlugin.HelpOrder(-1)
+public final class DemoCommand extends BaseCommand implements CommandPlugin {
   private static final int STORAGE_NODE_COUNT = 3;
   private static final int SERVER_COUNT = 2;
 
