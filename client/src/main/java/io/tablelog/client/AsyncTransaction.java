@@ -94,7 +94,9 @@ public final class AsyncTransaction {
   public Snapshot getSnapshot() {
     synchronized (commit) {
       long version = snapshot.getVersion();
-      return snapshot.withScanListener(predicate -> recordBoundRead(version, predicate));
+      return snapshot
+          .withScanListener(predicate -> recordBoundRead(version, predicate))
+          .withTotalsCheck(() -> checkReadsWholeTable(version));
     }
   }
 
@@ -393,6 +395,15 @@ public final class AsyncTransaction {
       checkState(compactionScans.isEmpty(), "A compaction cannot record reads");
       reads.add(predicate);
       readStatistics = readStatistics.withFields(predicate.getFieldIds());
+    }
+  }
+
+  private void checkReadsWholeTable(long version) {
+    synchronized (commit) {
+      checkState(
+          version == snapshot.getVersion() && reads.contains(BoundPredicate.ALWAYS_TRUE),
+          "A total depends on all rows, which the transaction has not read at version %s. Call recordRead(Predicates.alwaysTrue()) first, or getUnrecordedTotals() if no write depends on it",
+          version);
     }
   }
 

@@ -29,17 +29,31 @@ public final class Snapshot {
   private final StatisticsSelection statistics;
   private final Consumer<BoundPredicate> scanListener;
 
+  /** Throws unless a total may decide a write. */
+  private final Runnable totalsCheck;
+
   Snapshot(
       TableSession session,
       ReadResponse description,
       TableDefinition definition,
       StatisticsSelection statistics,
       Consumer<BoundPredicate> scanListener) {
+    this(session, description, definition, statistics, scanListener, () -> {});
+  }
+
+  private Snapshot(
+      TableSession session,
+      ReadResponse description,
+      TableDefinition definition,
+      StatisticsSelection statistics,
+      Consumer<BoundPredicate> scanListener,
+      Runnable totalsCheck) {
     this.session = session;
     this.description = description;
     this.definition = definition;
     this.statistics = statistics;
     this.scanListener = scanListener;
+    this.totalsCheck = totalsCheck;
   }
 
   public long getVersion() {
@@ -71,21 +85,37 @@ public final class Snapshot {
   }
 
   public long getFileCount() {
+    totalsCheck.run();
     return description.getFileCount();
   }
 
   /** Returns the number of rows, without deleted ones. */
   public long getRowCount() {
+    totalsCheck.run();
     return description.getRowCount();
   }
 
   /** Returns the number of rows that files still hold, and that their deletion vectors delete. */
   public long getDeletedRowCount() {
+    totalsCheck.run();
     return description.getDeletedRowCount();
   }
 
   public long getByteCount() {
+    totalsCheck.run();
     return description.getByteCount();
+  }
+
+  /**
+   * Returns the totals for uses that decide no write, such as logging. In a transaction, the other
+   * getters of totals throw {@link IllegalStateException} unless it has read the whole table.
+   */
+  public TableTotals getUnrecordedTotals() {
+    return new TableTotals(
+        description.getFileCount(),
+        description.getRowCount(),
+        description.getDeletedRowCount(),
+        description.getByteCount());
   }
 
   /** Returns the format version that the table had when this snapshot was taken. */
@@ -105,7 +135,7 @@ public final class Snapshot {
 
   /** Returns this version with scans whose files also have the statistics of {@code selection}. */
   public Snapshot withStatistics(StatisticsSelection selection) {
-    return new Snapshot(session, description, definition, selection, scanListener);
+    return new Snapshot(session, description, definition, selection, scanListener, totalsCheck);
   }
 
   /**
@@ -142,7 +172,11 @@ public final class Snapshot {
   }
 
   Snapshot withScanListener(Consumer<BoundPredicate> listener) {
-    return new Snapshot(session, description, definition, statistics, listener);
+    return new Snapshot(session, description, definition, statistics, listener, totalsCheck);
+  }
+
+  Snapshot withTotalsCheck(Runnable check) {
+    return new Snapshot(session, description, definition, statistics, scanListener, check);
   }
 
   BoundPredicate bindPredicate(Predicate predicate) {

@@ -34,8 +34,8 @@ public final class Transaction implements TableWrite {
 
   /**
    * Returns the read version. Scans through it are recorded, and fail after {@link
-   * #advanceReadVersion}. Its totals, such as {@link Snapshot#getRowCount}, are not recorded; see
-   * {@link #recordRead}.
+   * #advanceReadVersion}. Its totals, such as {@link Snapshot#getRowCount}, need a recorded read of
+   * the whole table; see {@link Snapshot#getUnrecordedTotals}.
    */
   public Snapshot getSnapshot() {
     return transaction.getSnapshot();

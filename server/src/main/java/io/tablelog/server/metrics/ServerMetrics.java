@@ -170,7 +170,7 @@ public final class ServerMetrics {
           case REFUSAL -> Ascii.toLowerCase(refusal.getReason().name());
           case RETRY_AFTER_MS, MISSING_KEY -> "delayed";
           case PREVIEW -> "previewed";
-          case REDIRECT_ADDRESS, LACKS_ENFORCEMENT, OUTCOME_NOT_SET -> "redirected";
+          case REDIRECT_ADDRESS, OUTCOME_NOT_SET -> "redirected";
         };
     commits.labelValues(table, outcome).inc();
     if (response.hasAccepted() && !response.getAccepted().getDuplicate()) {

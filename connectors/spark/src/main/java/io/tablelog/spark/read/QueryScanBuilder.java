@@ -126,7 +126,8 @@ public final class QueryScanBuilder extends TablelogScanBuilder
     if (countsRows) {
       ReadOptions.validateOptions(options.asCaseSensitiveMap());
       return new CountScan(
-          filtered ? countPlannedRows() : version.snapshot().getRowCount(), convertPredicates());
+          filtered ? countPlannedRows() : version.snapshot().getUnrecordedTotals().rowCount(),
+          convertPredicates());
     }
     return new QueryScan(
         version,
