@@ -575,6 +575,13 @@
       </build>
     </profile>
     <profile>
+      <!-- Skips the test classes that are tagged as slow. -->
+      <id>unit</id>
+      <properties>
+        <excludedGroups>slow</excludedGroups>
+      </properties>
+    </profile>
+    <profile>
       <!-- Adds the distribution archive, and a sources jar and a Javadoc jar for each module. -->
       <id>release</id>
       <modules>
