@@ -37,12 +37,14 @@ public final class UpsertStreams {
               .build());
     }
     Table table = loadTable(catalogs.get(0), rowCount);
+    List<Table> handles =
+        catalogs.stream().map(catalog -> catalog.loadTable(table.getName())).toList();
     long startNanos = System.nanoTime();
     ExecutorService threads = Executors.newFixedThreadPool(streamCount);
     List<Future<List<Outcome>>> streams = new ArrayList<>();
     for (int index = 0; index < streamCount; index++) {
       int stream = index;
-      Table handle = catalogs.get(stream % catalogs.size()).loadTable(table.getName());
+      Table handle = handles.get(stream % handles.size());
       streams.add(threads.submit(() -> runStream(handle, stream, rowCount, batchCount, startNanos)));
     }
     threads.shutdown();
