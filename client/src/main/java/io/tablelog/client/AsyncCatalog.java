@@ -65,19 +65,19 @@ public final class AsyncCatalog {
       new MapMaker().weakValues().makeMap();
 
   /** Creates a catalog whose handles share {@code service}. The catalog adds retries to it. */
-  public AsyncCatalog(
+  AsyncCatalog(
       Scheduler scheduler, ObjectStore warehouse, TableService service, ClientSettings settings) {
     this(scheduler, warehouse, ServerRouter.createDirect(scheduler, service), settings);
   }
 
   /** Creates a catalog whose requests pass through {@code router}. */
-  public AsyncCatalog(
+  AsyncCatalog(
       Scheduler scheduler, ObjectStore warehouse, ServerRouter router, ClientSettings settings) {
     this(scheduler, warehouse, router, settings, new PartCache(PART_CACHE_BYTE_COUNT));
   }
 
   /** Creates a catalog whose staged file lists use {@code partCache} and its part size. */
-  public AsyncCatalog(
+  AsyncCatalog(
       Scheduler scheduler,
       ObjectStore warehouse,
       ServerRouter router,
@@ -163,7 +163,7 @@ public final class AsyncCatalog {
   }
 
   /** Cleans the table of {@code engine}, and commits the decisions through this catalog. */
-  public CompletableFuture<CleanupResult> cleanupTable(TableEngine engine, CleanupOptions options) {
+  CompletableFuture<CleanupResult> cleanupTable(TableEngine engine, CleanupOptions options) {
     String name = engine.getName();
     TableService service = createService(scheduler);
     return Failures.callTranslated(

@@ -5,11 +5,12 @@ import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.cleanup.DeletedValues;
 import io.tablelog.core.cleanup.ErasureBacklog;
 import io.tablelog.core.cleanup.ErasureDelay;
+import io.tablelog.core.cleanup.ErasureQueries;
 import io.tablelog.core.cleanup.StoredRetention;
 import io.tablelog.core.engine.TableEngine;
-import io.tablelog.core.engine.Verification;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.verify.Verification;
 import io.tablelog.storage.ObjectStore;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -155,7 +156,7 @@ public final class Catalog implements AutoCloseable {
       String name, CleanupOptions options, Instant uploadCutoff) {
     return Blocking.awaitResult(
         catalog.retryDuringOutage(
-            () -> ErasureBacklog.readBacklog(getEngine(name), options, Optional.of(uploadCutoff))));
+            () -> ErasureQueries.readBacklog(getEngine(name), options, Optional.of(uploadCutoff))));
   }
 
   /**
@@ -166,7 +167,8 @@ public final class Catalog implements AutoCloseable {
   public DeletedValues findDeletedValues(
       String name, CleanupOptions options, DeletedValues.Query query) {
     return Blocking.awaitResult(
-        catalog.retryDuringOutage(() -> DeletedValues.findValues(getEngine(name), options, query)));
+        catalog.retryDuringOutage(
+            () -> ErasureQueries.findDeletedValues(getEngine(name), options, query)));
   }
 
   /**
@@ -175,7 +177,8 @@ public final class Catalog implements AutoCloseable {
    */
   public Optional<ErasureDelay> describeImportedFiles(String name, DeletedValues values) {
     return Blocking.awaitResult(
-        catalog.retryDuringOutage(() -> values.describeImportedFiles(getEngine(name))));
+        catalog.retryDuringOutage(
+            () -> ErasureQueries.describeImportedFiles(values, getEngine(name))));
   }
 
   /**

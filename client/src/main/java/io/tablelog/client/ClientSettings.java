@@ -14,12 +14,12 @@ import java.time.Duration;
  *     uncommitted files
  * @param requestTimeout how long one request is retried
  */
-public record ClientSettings(
+record ClientSettings(
     String owner, LeaseHolder holder, Duration leaseTimeout, Duration requestTimeout) {
-  public static final Duration DEFAULT_LEASE_TIMEOUT = Duration.ofHours(1);
-  public static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofMinutes(2);
+  static final Duration DEFAULT_LEASE_TIMEOUT = Duration.ofHours(1);
+  static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofMinutes(2);
 
-  public ClientSettings {
+  ClientSettings {
     checkArgument(
         leaseTimeout.toMillis() > 0, "leaseTimeout=%s must be at least 1 ms", leaseTimeout);
     checkArgument(
@@ -27,7 +27,7 @@ public record ClientSettings(
   }
 
   /** Creates the settings of a client with no token and an unknown host. */
-  public ClientSettings(String owner, Duration leaseTimeout, Duration requestTimeout) {
+  ClientSettings(String owner, Duration leaseTimeout, Duration requestTimeout) {
     this(owner, LeaseHolder.getDefaultInstance(), leaseTimeout, requestTimeout);
   }
 }

@@ -2,13 +2,13 @@ package io.tablelog.client;
 
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
-import io.tablelog.core.engine.Verification;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.verify.Verification;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.time.Instant;

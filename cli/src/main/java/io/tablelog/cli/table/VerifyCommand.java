@@ -5,7 +5,7 @@ import static io.tablelog.cli.framework.Quantities.formatCount;
 import io.tablelog.cli.framework.CommandFailedException;
 import io.tablelog.cli.framework.ProgressReporter;
 import io.tablelog.client.Table;
-import io.tablelog.core.engine.Verification;
+import io.tablelog.core.verify.Verification;
 import picocli.CommandLine.Command;
 
 /** The {@code verify} subcommand. */

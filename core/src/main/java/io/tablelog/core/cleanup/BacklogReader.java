@@ -218,7 +218,7 @@ record BacklogReader(
   }
 
   private long getErasedSequence() {
-    return ErasureBacklog.getErasedSequence(head.getHeader().getErasure());
+    return ErasureQueries.getErasedSequence(head.getHeader().getErasure());
   }
 
   /** A timestamp in the future came from a wrong clock, and the store's replaces it. */

@@ -74,7 +74,7 @@ final class DeletedValueSearch {
     this.engine = reader.engine();
     this.header = reader.head().getHeader();
     this.query = query;
-    this.erasedSequence = ErasureBacklog.getErasedSequence(header.getErasure());
+    this.erasedSequence = ErasureQueries.getErasedSequence(header.getErasure());
     DeletedValues previous = query.previous();
     if (previous != null) {
       checkedSequence = previous.headSequence();

@@ -1,9 +1,7 @@
 package io.tablelog.core.cleanup;
 
-import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.file.DataFile;
 import java.time.Instant;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,19 +39,5 @@ public record DeletedValues(
   /** Returns whether the values have left all committed objects. */
   public boolean isErased() {
     return !hasLiveFiles && sequence <= erasedSequence;
-  }
-
-  /**
-   * Names the imported files that the head's versions no longer list once the values are erased.
-   */
-  public CompletableFuture<Optional<ErasureDelay>> describeImportedFiles(TableEngine engine) {
-    return imports.describeDelay(engine, sequence);
-  }
-
-  /** Searches the log and the head, under the retention that {@code options} select. */
-  public static CompletableFuture<DeletedValues> findValues(
-      TableEngine engine, CleanupOptions options, Query query) {
-    return BacklogReader.openReader(engine, options)
-        .thenCompose(reader -> new DeletedValueSearch(reader, query).findValues());
   }
 }

@@ -169,7 +169,7 @@ final class Eraser {
   /** Returns the horizon if a new round is due. */
   private CompletableFuture<Optional<LogObject>> findDueHorizon(boolean isRepair) {
     Erasure erasure = snapshot.getErasure();
-    long erasedSequence = isRepair ? 0 : ErasureBacklog.getErasedSequence(erasure);
+    long erasedSequence = isRepair ? 0 : ErasureQueries.getErasedSequence(erasure);
     if (erasure.getErasableSequence() <= erasedSequence || !(isRepair || isRoundOver())) {
       return completedFuture(Optional.empty());
     }

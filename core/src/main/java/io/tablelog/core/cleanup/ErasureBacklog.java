@@ -1,12 +1,9 @@
 package io.tablelog.core.cleanup;
 
-import io.tablelog.core.engine.TableEngine;
-import io.tablelog.core.format.Erasure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * The erasure that a table still owes for removed files and recorded predicates. It does not cover
@@ -26,26 +23,8 @@ public record ErasureBacklog(
     Optional<Instant> oldestDeadline,
     Duration retention,
     List<ErasureDelay> delays) {
-  /**
-   * Reads the backlog at the head, under the retention that a pass with {@code options} would use.
-   *
-   * @param uploadCutoff uncommitted files count as a delay if they are older than this; when empty,
-   *     once they have the age at which deleted rows must leave their files
-   */
-  public static CompletableFuture<ErasureBacklog> readBacklog(
-      TableEngine engine, CleanupOptions options, Optional<Instant> uploadCutoff) {
-    return BacklogReader.openReader(engine, options)
-        .thenCompose(reader -> reader.readBacklog(uploadCutoff));
-  }
-
   /** Returns the number of log objects that erasure has yet to pass. */
   public long countLogObjects() {
     return Math.max(0, erasableSequence - erasedSequence);
-  }
-
-  /** Returns the {@link #erasedSequence} of a table whose header has {@code erasure}. */
-  public static long getErasedSequence(Erasure erasure) {
-    return Math.min(
-        erasure.getProgress().getCompactedSequence(), erasure.getProgress().getRedactedSequence());
   }
 }

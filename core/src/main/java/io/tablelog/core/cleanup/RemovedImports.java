@@ -56,7 +56,7 @@ public record RemovedImports(List<String> locations, List<String> paths) {
   /** A version lists a file if the head does, or if a later entry has removed the file. */
   private static CompletableFuture<Void> excludeListedFiles(
       TableEngine engine, TableState head, long sequence, Set<String> unlistedPaths) {
-    long erasedSequence = ErasureBacklog.getErasedSequence(head.getHeader().getErasure());
+    long erasedSequence = ErasureQueries.getErasedSequence(head.getHeader().getErasure());
     return head.files()
         .visitFiles(
             StatisticsSelection.of(Set.of()), file -> unlistedPaths.remove(file.getPhysicalPath()))

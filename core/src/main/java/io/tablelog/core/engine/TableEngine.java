@@ -34,6 +34,7 @@ import io.tablelog.core.service.TableBackend;
 import io.tablelog.core.service.TableService;
 import io.tablelog.core.state.TableState;
 import io.tablelog.core.state.TableVersion;
+import io.tablelog.core.verify.Verification;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import java.time.Duration;

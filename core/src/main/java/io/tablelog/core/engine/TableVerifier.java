@@ -31,6 +31,7 @@ import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.state.ControlState;
 import io.tablelog.core.state.StateTransition;
 import io.tablelog.core.state.TableState;
+import io.tablelog.core.verify.Verification;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import java.util.ArrayList;

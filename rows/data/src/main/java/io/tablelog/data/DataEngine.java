@@ -14,6 +14,7 @@ import io.tablelog.data.change.RowChanges;
 import io.tablelog.data.engine.Database;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.input.RowSource;
+import io.tablelog.data.input.SourceInputs;
 import io.tablelog.data.job.AppendJob;
 import io.tablelog.data.query.QueryResult;
 import io.tablelog.data.query.QueryRunner;
@@ -78,7 +79,8 @@ public final class DataEngine implements AutoCloseable {
 
   /** Adds rows. A nullable column that the input lacks is null. */
   public Job appendRows(Table table, RowSource source) {
-    return source.trackCommits(new AppendJob(database, table, source, /* sharesLease= */ true));
+    return SourceInputs.trackCommits(
+        source, new AppendJob(database, table, source, /* sharesLease= */ true));
   }
 
   /**
@@ -86,7 +88,8 @@ public final class DataEngine implements AutoCloseable {
    * which its commit closes. That saves such a process one of three log writes.
    */
   public Job appendRowsWithOwnLease(Table table, RowSource source) {
-    return source.trackCommits(new AppendJob(database, table, source, /* sharesLease= */ false));
+    return SourceInputs.trackCommits(
+        source, new AppendJob(database, table, source, /* sharesLease= */ false));
   }
 
   /** Like the other form, with every row an upsert. */
@@ -121,8 +124,8 @@ public final class DataEngine implements AutoCloseable {
   }
 
   public Job mergeRows(Table table, RowSource source, List<String> keyColumns, RedoPolicy policy) {
-    return source.trackCommits(
-        new RowChanges(database, table, policy).createMerge(source, keyColumns));
+    return SourceInputs.trackCommits(
+        source, new RowChanges(database, table, policy).createMerge(source, keyColumns));
   }
 
   /** Deletes the rows for which the SQL {@code condition} is true. */
@@ -157,7 +160,8 @@ public final class DataEngine implements AutoCloseable {
   }
 
   public Job overwriteRows(Table table, RowSource source, String condition, RedoPolicy policy) {
-    return source.trackCommits(
+    return SourceInputs.trackCommits(
+        source,
         new RowChanges(database, table, policy).createOverwrite(source, condition, dialect));
   }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.ErasureBacklog;
 import io.tablelog.core.cleanup.ErasureDelay;
+import io.tablelog.core.cleanup.ErasureQueries;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.Erasure;
 import io.tablelog.core.state.TableState;
@@ -49,7 +50,7 @@ final class ErasureMetrics {
   /** Starts {@link #updateBacklog} if {@code state} changes the oldest deadline. */
   void trackState(TableEngine engine, TableState state, CleanupOptions options) {
     Erasure erasure = state.getHeader().getErasure();
-    long erasedSequence = ErasureBacklog.getErasedSequence(erasure);
+    long erasedSequence = ErasureQueries.getErasedSequence(erasure);
     Progress progress =
         new Progress(erasedSequence, erasure.getErasableSequence() > erasedSequence);
     Progress previous = progressByTable.put(engine.getName(), progress);
@@ -61,7 +62,7 @@ final class ErasureMetrics {
 
   /** Reads the backlog of the table of {@code engine}, and logs each new delay. */
   CompletableFuture<Void> updateBacklog(TableEngine engine, CleanupOptions options) {
-    return ErasureBacklog.readBacklog(engine, options, /* uploadCutoff= */ Optional.empty())
+    return ErasureQueries.readBacklog(engine, options, /* uploadCutoff= */ Optional.empty())
         .thenAccept(
             backlog -> {
               ErasureBacklog previous = backlogs.put(engine.getName(), backlog);

@@ -1,7 +1,7 @@
 package io.tablelog.verification;
 
 import io.tablelog.client.AsyncCatalog;
-import io.tablelog.client.ClientSettings;
+import io.tablelog.client.SimulatedCatalogs;
 import io.tablelog.core.admission.AdmissionControl;
 import io.tablelog.core.cleanup.Cleaner;
 import io.tablelog.core.cleanup.CleanupOptions;
@@ -10,11 +10,11 @@ import io.tablelog.core.cleanup.StepLimits;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.engine.TableEngine;
-import io.tablelog.core.engine.Verification;
 import io.tablelog.core.part.PartCache;
 import io.tablelog.core.routing.RoutingSettings;
 import io.tablelog.core.routing.ServerRouter;
 import io.tablelog.core.service.TableService;
+import io.tablelog.core.verify.Verification;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -107,16 +107,17 @@ final class Cluster {
     TableService direct = decorator.apply(engines);
     ServerRouter router = new ServerRouter(node, connections, direct, RoutingSettings.DEFAULT);
     AsyncCatalog catalog =
-        new AsyncCatalog(
+        SimulatedCatalogs.createCatalog(
             node,
             new StorageClient(storage, node),
             router,
-            new ClientSettings(name, leaseTimeout, ClientSettings.DEFAULT_REQUEST_TIMEOUT),
+            name,
+            leaseTimeout,
             new PartCache(cacheByteCount, partByteCount));
     TableService service =
         connections.isEmpty()
             ? direct
-            : router.createService(node, ClientSettings.DEFAULT_REQUEST_TIMEOUT, () -> "no answer");
+            : router.createService(node, SimulatedCatalogs.REQUEST_TIMEOUT, () -> "no answer");
     return new Client(node, engines, service, catalog);
   }
 

@@ -8,6 +8,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.AsyncTransaction;
 import io.tablelog.client.Change;
 import io.tablelog.client.Committed;
+import io.tablelog.client.SimulatedCatalogs;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.VersionExpiredException;
 import io.tablelog.client.VersionUnavailableException;
@@ -15,6 +16,7 @@ import io.tablelog.core.checkpoint.Baselines;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.ErasureBacklog;
 import io.tablelog.core.cleanup.ErasureDelay;
+import io.tablelog.core.cleanup.ErasureQueries;
 import io.tablelog.core.cleanup.StepLimits;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Upload;
@@ -540,7 +542,8 @@ class ErasureTest extends ScenarioTest {
           loop.scheduleTask(Duration.ofSeconds(100), () -> storage.unavailable = false);
         });
 
-    loop.awaitResult(cleaner.catalog().cleanupTable(cleaner.getEngine(), ERASURE));
+    loop.awaitResult(
+        SimulatedCatalogs.cleanupTable(cleaner.catalog(), cleaner.getEngine(), ERASURE));
 
     assertThat(listKeysWithSecret()).isEmpty();
   }
@@ -628,7 +631,7 @@ class ErasureTest extends ScenarioTest {
 
   private ErasureBacklog readBacklog() {
     return loop.awaitResult(
-        ErasureBacklog.readBacklog(
+        ErasureQueries.readBacklog(
             startClient().getEngine(), CleanupOptions.DEFAULT, Optional.empty()));
   }
 

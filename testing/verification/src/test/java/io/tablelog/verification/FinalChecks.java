@@ -3,7 +3,7 @@ package io.tablelog.verification;
 import com.google.common.collect.Lists;
 import io.tablelog.client.BatchId;
 import io.tablelog.core.cleanup.CleanupOptions;
-import io.tablelog.core.engine.Verification;
+import io.tablelog.core.verify.Verification;
 import io.tablelog.verification.ReferenceModel.Version;
 import java.time.Duration;
 import java.util.List;

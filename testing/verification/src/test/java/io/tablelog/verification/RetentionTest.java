@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.cleanup.ErasureBacklog;
+import io.tablelog.core.cleanup.ErasureQueries;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.message.CommitRequest;
@@ -216,7 +217,7 @@ class RetentionTest extends ScenarioTest {
     assertThat(hasObject(file)).isTrue();
     assertThat(
             loop.awaitResult(
-                    ErasureBacklog.readBacklog(cleaner.getEngine(), shorter, Optional.empty()))
+                    ErasureQueries.readBacklog(cleaner.getEngine(), shorter, Optional.empty()))
                 .retention())
         .isEqualTo(Duration.ofDays(3));
     loop.advanceTime(Duration.ofDays(2));
@@ -234,7 +235,7 @@ class RetentionTest extends ScenarioTest {
 
   private ErasureBacklog readBacklog() {
     return loop.awaitResult(
-        ErasureBacklog.readBacklog(
+        ErasureQueries.readBacklog(
             startClient().getEngine(), CleanupOptions.DEFAULT, Optional.empty()));
   }
 

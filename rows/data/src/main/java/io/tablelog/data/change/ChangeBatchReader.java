@@ -15,6 +15,7 @@ import io.tablelog.data.input.InputOptions;
 import io.tablelog.data.input.PartitionDirectories;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.data.input.SmallParquetFiles;
+import io.tablelog.data.input.SourceInputs;
 import io.tablelog.data.input.WriteLimits;
 import io.tablelog.data.staging.InputRows;
 import io.tablelog.jobs.Job;
@@ -86,7 +87,8 @@ public final class ChangeBatchReader {
       RowSource source,
       @Nullable String operationColumn,
       @Nullable WriterOptions ownWriterOptions) {
-    return source.trackCommits(
+    return SourceInputs.trackCommits(
+        source,
         new ChangeBatchJob(
             table,
             database.getFileStores().getEnvironment(),
@@ -96,7 +98,7 @@ public final class ChangeBatchReader {
   }
 
   private ChangeBatch readChanges(RowSource source) {
-    for (Input input : source.openInputs(inputSchema)) {
+    for (Input input : SourceInputs.openInputs(source, inputSchema)) {
       rowNumber = 0;
       Input.Columns columns =
           input instanceof Input.Rows rows

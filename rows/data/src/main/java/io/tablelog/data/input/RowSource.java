@@ -101,19 +101,19 @@ public final class RowSource {
         repeatable);
   }
 
-  /** For the engine: returns {@code job} in a form whose commits this source learns of. */
-  public Job trackCommits(Job job) {
+  /** Returns {@code job} in a form whose commits this source learns of. */
+  Job trackCommits(Job job) {
     return javaRows == null ? job : javaRows.trackCommits(job);
   }
 
   /** Returns the inputs in order, for the engine that runs a job on a table with {@code schema}. */
-  public List<Input> openInputs(Schema schema) {
+  List<Input> openInputs(Schema schema) {
     bindPositions(schema);
     return previewInputs(schema);
   }
 
   /** Like {@link #openInputs}, for a {@code schema} that may be outdated, and so is not bound. */
-  public List<Input> previewInputs(Schema schema) {
+  List<Input> previewInputs(Schema schema) {
     return opener.openInputs(schema, Objects.requireNonNullElse(firstSchema.get(), schema));
   }
 
@@ -121,17 +121,17 @@ public final class RowSource {
    * Binds the positions of rows without names to the columns of {@code schema}, unless they are
    * bound.
    */
-  public void bindPositions(Schema schema) {
+  void bindPositions(Schema schema) {
     firstSchema.compareAndSet(null, schema);
   }
 
   /** Returns whether the rows are few and in memory, so that reading them has no side effect. */
-  public boolean isSmallCollection() {
+  boolean isSmallCollection() {
     return isSmallCollection;
   }
 
   /** Opens Parquet files, or a CSV file as one string column for each name in its header. */
-  public static Input openWithoutSchema(Path path) {
+  static Input openWithoutSchema(Path path) {
     return switch (chooseFormat(path, InputOptions.DEFAULT)) {
       case PARQUET -> new Input.Parquet(requireFile(path));
       case CSV -> CsvInput.openAsStrings(requireFile(path));

@@ -14,6 +14,7 @@ import io.tablelog.data.input.Input;
 import io.tablelog.data.input.PartitionDirectories;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.data.input.SmallParquetFiles;
+import io.tablelog.data.input.SourceInputs;
 import io.tablelog.data.input.WriteLimits;
 import io.tablelog.data.staging.InputRows;
 import io.tablelog.jobs.JobResult;
@@ -43,12 +44,12 @@ public final class AppendJob extends TableJob {
 
   @Override
   protected boolean detectsDuplicates() {
-    return source.isSmallCollection();
+    return SourceInputs.isSmallCollection(source);
   }
 
   @Override
   protected JobResult runAttempt(@Nullable BatchId batch) {
-    if (source.isSmallCollection()) {
+    if (SourceInputs.isSmallCollection(source)) {
       return writeDuringHeadRead(batch);
     }
     // TableJob has just read the head to look up a batch, so the definition is current.
@@ -80,7 +81,7 @@ public final class AppendJob extends TableJob {
       if (files.isEmpty() || !current.equals(assumed)) {
         return commitFiles(write, current, writeSource(current, write.getFileAllocator()), batch);
       }
-      source.bindPositions(current.getSchema());
+      SourceInputs.bindPositions(source, current.getSchema());
       return commitFiles(write, current, files.get(), batch);
     }
   }
@@ -106,7 +107,7 @@ public final class AppendJob extends TableJob {
       TableDefinition assumed, FileAllocator allocator) {
     try {
       return Optional.of(
-          writeInputs(source.previewInputs(assumed.getSchema()), assumed, allocator));
+          writeInputs(SourceInputs.previewInputs(source, assumed.getSchema()), assumed, allocator));
     } catch (IllegalArgumentException e) {
       return Optional.empty();
     }
@@ -121,7 +122,8 @@ public final class AppendJob extends TableJob {
   }
 
   private List<DataFile> writeSource(TableDefinition definition, FileAllocator allocator) {
-    return writeInputs(source.openInputs(definition.getSchema()), definition, allocator);
+    return writeInputs(
+        SourceInputs.openInputs(source, definition.getSchema()), definition, allocator);
   }
 
   private List<DataFile> writeInputs(

@@ -13,6 +13,7 @@ import io.tablelog.data.input.Input;
 import io.tablelog.data.input.MemberUsage;
 import io.tablelog.data.input.PartitionDirectories;
 import io.tablelog.data.input.RowSource;
+import io.tablelog.data.input.SourceInputs;
 import io.tablelog.data.input.WriteLimits;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -55,7 +56,7 @@ public final class InputRows {
     WriteLimits.checkFieldCount(schema);
     this.session = session;
     this.staged = new StagingTable(session, schema);
-    for (Input input : source.openInputs(schema)) {
+    for (Input input : SourceInputs.openInputs(source, schema)) {
       Part part =
           input instanceof Input.Rows rows
               ? stageRows(rows)

@@ -7,7 +7,7 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
 import io.tablelog.data.input.Input;
-import io.tablelog.data.input.RowSource;
+import io.tablelog.data.input.SourceInputs;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -30,7 +30,7 @@ public final class SubqueryFiles {
       return;
     }
     String create = "CREATE TEMP TABLE " + quoteName(tableName) + " AS ";
-    if (RowSource.openWithoutSchema(Path.of(name)) instanceof Input.Rows rows) {
+    if (SourceInputs.openWithoutSchema(Path.of(name)) instanceof Input.Rows rows) {
       StagingTable text = new StagingTable(session, rows.schema());
       var unused = text.appendRows(rows, /* allowsOmissions= */ false);
       String columns =

@@ -16,22 +16,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Reads the positions of files' deleted rows. Thread-safe. The caller owns each bitmap. */
 public final class DeletionVectorReader {
   private static final int OBJECT_CONCURRENCY = 32;
 
-  private final Function<String, StoredFile> resolvePath;
+  private final ObjectStore store;
 
   /** Creates a reader of vectors in a table's {@code store}, which must retry failed requests. */
   public DeletionVectorReader(ObjectStore store) {
-    this(path -> new StoredFile(store, path));
-  }
-
-  public DeletionVectorReader(Function<String, StoredFile> resolvePath) {
-    this.resolvePath = resolvePath;
+    this.store = store;
   }
 
   /** Returns the deleted positions of {@code file}, without a request if it has no vector. */
@@ -66,7 +61,7 @@ public final class DeletionVectorReader {
             .toList();
     return DamagedObjectException.explainFailure(
         "Deletion vector " + path,
-        Futures.collectResults(new RangeReader(resolvePath.apply(path)).readRanges(ranges))
+        Futures.collectResults(new RangeReader(new StoredFile(store, path)).readRanges(ranges))
             .thenApply(List::iterator)
             .thenAccept(
                 blobs ->

@@ -55,7 +55,7 @@ public final class TableReader {
   public TableReader(TableDefinition definition, ObjectStore tableStore, FileStores stores) {
     this.definition = definition;
     this.resolvePath = path -> stores.resolvePath(tableStore, path);
-    this.vectors = new DeletionVectorReader(resolvePath);
+    this.vectors = new DeletionVectorReader(tableStore);
   }
 
   public TableDefinition getDefinition() {

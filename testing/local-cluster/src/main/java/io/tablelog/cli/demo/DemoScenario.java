@@ -7,7 +7,7 @@ import io.tablelog.cli.framework.CommandFailedException;
 import io.tablelog.cli.framework.Processes;
 import io.tablelog.client.Committed;
 import io.tablelog.core.cleanup.CleanupResult;
-import io.tablelog.core.engine.Verification;
+import io.tablelog.core.verify.Verification;
 import io.tablelog.jobs.JobResult;
 import java.io.IOException;
 import java.nio.file.Path;

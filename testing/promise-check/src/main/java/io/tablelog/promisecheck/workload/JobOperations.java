@@ -2,9 +2,9 @@ package io.tablelog.promisecheck.workload;
 
 import com.google.common.base.Preconditions;
 import io.tablelog.core.cleanup.CleanupOptions;
-import io.tablelog.core.engine.Verification;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.Type;
+import io.tablelog.core.verify.Verification;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.compaction.CompactionOptions;

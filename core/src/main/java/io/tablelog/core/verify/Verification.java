@@ -1,4 +1,4 @@
-package io.tablelog.core.engine;
+package io.tablelog.core.verify;
 
 import java.util.List;
 import java.util.stream.Stream;

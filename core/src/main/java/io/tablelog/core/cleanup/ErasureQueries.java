@@ -1,0 +1,48 @@
+package io.tablelog.core.cleanup;
+
+import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.format.Erasure;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads how far the erasure of a table has progressed. It writes nothing. */
+public final class ErasureQueries {
+  private ErasureQueries() {}
+
+  /**
+   * Reads the backlog at the head, under the retention that a pass with {@code options} would use.
+   *
+   * @param uploadCutoff uncommitted files count as a delay if they are older than this; when empty,
+   *     once they have the age at which deleted rows must leave their files
+   */
+  public static CompletableFuture<ErasureBacklog> readBacklog(
+      TableEngine engine, CleanupOptions options, Optional<Instant> uploadCutoff) {
+    return BacklogReader.openReader(engine, options)
+        .thenCompose(reader -> reader.readBacklog(uploadCutoff));
+  }
+
+  /**
+   * Returns the {@link ErasureBacklog#erasedSequence} of a table whose header has {@code erasure}.
+   */
+  public static long getErasedSequence(Erasure erasure) {
+    return Math.min(
+        erasure.getProgress().getCompactedSequence(), erasure.getProgress().getRedactedSequence());
+  }
+
+  /** Searches the log and the head, under the retention that {@code options} select. */
+  public static CompletableFuture<DeletedValues> findDeletedValues(
+      TableEngine engine, CleanupOptions options, DeletedValues.Query query) {
+    return BacklogReader.openReader(engine, options)
+        .thenCompose(reader -> new DeletedValueSearch(reader, query).findValues());
+  }
+
+  /**
+   * Names the imported files that the head's versions no longer list once {@code values} are
+   * erased.
+   */
+  public static CompletableFuture<Optional<ErasureDelay>> describeImportedFiles(
+      DeletedValues values, TableEngine engine) {
+    return values.imports().describeDelay(engine, values.sequence());
+  }
+}

@@ -1,0 +1,5 @@
+/** The public result of verifying a table. */
+@NullMarked
+package io.tablelog.core.verify;
+
+import org.jspecify.annotations.NullMarked;
