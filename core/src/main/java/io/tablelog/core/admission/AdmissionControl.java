@@ -230,7 +230,7 @@ public final class AdmissionControl {
       if (!fits) {
         long previousCharge = charge;
         setCharge(0);
-        fits = pool.hasRoom(nextTable, client, nextCharge);
+        fits = pool.hasCapacity(nextTable, client, nextCharge);
         if (fits) {
           requestClass = nextClass;
           table = nextTable;

@@ -66,7 +66,7 @@ final class MemoryPool {
     return Math.min(Math.max(byteCount, minCharge), capacity / WINDOW_DIVISOR);
   }
 
-  boolean hasRoom(String table, String client, long charge) {
+  boolean hasCapacity(String table, String client, long charge) {
     long heldByteCount = tables.getPart(table).byteCount + clients.getPart(client).byteCount;
     return heldByteCount + 2 * charge < capacity - tables.byteCount - charge;
   }

@@ -137,7 +137,8 @@ final class RemovedFiles {
   }
 
   /**
-   * An owned file goes even while its lease is open, because its upload cannot be committed again.
+   * Cleanup deletes a table-owned {@code path} even if its lease is open, because its upload cannot
+   * be committed again.
    */
   private static boolean isOwned(String path) {
     return Upload.parseKey(path).isPresent();

@@ -41,13 +41,13 @@ final class InboxCopy {
     lastSequence = baseSequence + LIFETIME_OBJECT_COUNT;
   }
 
-  boolean mayLandAfter(long sequence) {
+  boolean canCommitAfterSequence(long sequence) {
     return receipt == null && sequence < lastSequence;
   }
 
   /** Searches without I/O, and returns whether the result is exact at {@code headSequence}. */
   boolean searchCache(LogReader log, long headSequence) {
-    while (searchedSequence < headSequence && mayLandAfter(searchedSequence)) {
+    while (searchedSequence < headSequence && canCommitAfterSequence(searchedSequence)) {
       LogFile file = log.findCached(searchedSequence + 1);
       if (file == null) {
         return false;

@@ -115,7 +115,9 @@ final class PendingCommit {
       return Decision.Postponed.NEEDS_PREPARATION;
     }
     if (inboxRequest != null) {
-      return inboxCopy.mayLandAfter(headSequence) ? null : Decision.Postponed.LEFT_TO_WRITER;
+      return inboxCopy.canCommitAfterSequence(headSequence)
+          ? null
+          : Decision.Postponed.LEFT_TO_WRITER;
     }
     InboxReceipt receipt = inboxCopy.findReceipt();
     if (receipt != null && receipt.getIsRefused()) {

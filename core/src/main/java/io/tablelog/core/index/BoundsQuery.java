@@ -59,9 +59,9 @@ final class BoundsQuery {
             part.getReference(),
             variant,
             () ->
-                Work.computeValue(
+                TaskDispatcher.computeValue(
                     store.getScheduler().getBackgroundExecutor(),
-                    added.getFileCount() > Work.MAX_INLINE_FILE_COUNT,
+                    added.getFileCount() > TaskDispatcher.MAX_INLINE_FILE_COUNT,
                     () -> new BoundsIndex(added, fieldId, isFloatingPoint)))
         .thenApply(bounds -> bounds.findCandidates(ranges));
   }

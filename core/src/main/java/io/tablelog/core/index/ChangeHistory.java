@@ -55,7 +55,7 @@ record ChangeHistory(long startVersion, List<Interval> intervals) {
     }
     List<ChangeIndex> indexes = new ArrayList<>();
     int first =
-        Search.findFirst(0, intervals.size(), i -> intervals.get(i).lastVersion() > version);
+        IndexSearch.findFirst(0, intervals.size(), i -> intervals.get(i).lastVersion() > version);
     for (Interval interval : intervals.subList(first, intervals.size())) {
       ChangeIndex index = interval.entry().findValue();
       if (index == null) {

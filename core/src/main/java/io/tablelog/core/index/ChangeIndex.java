@@ -67,7 +67,8 @@ final class ChangeIndex implements Cacheable {
 
   /** Returns the number of changes at or before {@code version}. */
   int countThrough(long version) {
-    return Search.findFirst(0, changes.size(), index -> changes.get(index).version() > version);
+    return IndexSearch.findFirst(
+        0, changes.size(), index -> changes.get(index).version() > version);
   }
 
   boolean isBuilt() {
@@ -80,7 +81,7 @@ final class ChangeIndex implements Cacheable {
       for (List<ChangedFile> files :
           getContent().filesByPartition().subMap(range.start(), range.end()).values()) {
         int first =
-            Search.findFirst(0, files.size(), index -> files.get(index).version() > version);
+            IndexSearch.findFirst(0, files.size(), index -> files.get(index).version() > version);
         if (first < files.size()) {
           found.add(files.subList(first, files.size()));
         }

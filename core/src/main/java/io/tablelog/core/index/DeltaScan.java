@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 /** Computes how the result of a scan has changed since a version. It reads no storage. */
 final class DeltaScan {
   /** A page of a whole scan costs less than evaluating and sorting more changes. */
-  private static final int MAX_FILE_COUNT = 4 * Work.MAX_INLINE_FILE_COUNT;
+  private static final int MAX_FILE_COUNT = 4 * TaskDispatcher.MAX_INLINE_FILE_COUNT;
 
   private static final int MAX_INLINE_BUILD_BYTE_COUNT = 1 << 20;
 
@@ -52,7 +52,7 @@ final class DeltaScan {
     for (ChangeIndex index : indexes) {
       unbuiltByteCount += index.isBuilt() ? 0 : index.getByteCount();
     }
-    return Work.runTask(
+    return TaskDispatcher.runTask(
         executor,
         unbuiltByteCount > MAX_INLINE_BUILD_BYTE_COUNT,
         () -> searchIndexes(indexes, baseVersion));
@@ -80,9 +80,9 @@ final class DeltaScan {
             + stagedFiles.stream().mapToLong(FileMerger.Input::fileCount).sum();
     return fileCount > MAX_FILE_COUNT
         ? completedFuture(Optional.empty())
-        : Work.computeValue(
+        : TaskDispatcher.computeValue(
             executor,
-            fileCount > Work.MAX_INLINE_FILE_COUNT / 2,
+            fileCount > TaskDispatcher.MAX_INLINE_FILE_COUNT / 2,
             () -> Optional.of(computeDelta()));
   }
 

@@ -37,7 +37,7 @@ public final class FileIndex {
 
   private final PartStore store;
   private final Base base;
-  private final Sources sources;
+  private final IndexSegments sources;
   private final long lastVersion;
   private final long digest;
 
@@ -48,7 +48,8 @@ public final class FileIndex {
     }
   }
 
-  private FileIndex(PartStore store, Base base, Sources sources, long lastVersion, long digest) {
+  private FileIndex(
+      PartStore store, Base base, IndexSegments sources, long lastVersion, long digest) {
     this.store = store;
     this.base = base;
     this.sources = sources;
@@ -58,7 +59,7 @@ public final class FileIndex {
 
   /** Returns the index of version 0. */
   public static FileIndex createEmpty(PartStore store) {
-    return new FileIndex(store, Base.startEmpty(0), Sources.EMPTY, 0, 0);
+    return new FileIndex(store, Base.startEmpty(0), IndexSegments.EMPTY, 0, 0);
   }
 
   /** Returns a checkpoint's index, without I/O. */
@@ -103,7 +104,7 @@ public final class FileIndex {
     return new FileIndex(
         store,
         base,
-        new Sources(sources.checkpointParts(), tail, specs),
+        new IndexSegments(sources.checkpointParts(), tail, specs),
         version,
         digest + added.getDigest() - removed.getDigest());
   }
@@ -112,7 +113,7 @@ public final class FileIndex {
    * Returns the index after a drop at {@code version}. Later files may be partitioned otherwise.
    */
   public FileIndex clearFiles(long version) {
-    return new FileIndex(store, Base.startEmpty(version), Sources.EMPTY, version, 0);
+    return new FileIndex(store, Base.startEmpty(version), IndexSegments.EMPTY, version, 0);
   }
 
   /**
@@ -202,9 +203,9 @@ public final class FileIndex {
     if (files.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
-    return Work.runUrgentTask(
+    return TaskDispatcher.runUrgentTask(
         store,
-        files.size() > Work.MAX_INLINE_FILE_COUNT / 4,
+        files.size() > TaskDispatcher.MAX_INLINE_FILE_COUNT / 4,
         () -> new FileLookup(files, store).findMissing(sources));
   }
 
@@ -217,9 +218,9 @@ public final class FileIndex {
     if (files.isEmpty()) {
       return CompletableFuture.completedFuture(Map.of());
     }
-    return Work.runUrgentTask(
+    return TaskDispatcher.runUrgentTask(
         store,
-        files.size() > Work.MAX_INLINE_FILE_COUNT / 4,
+        files.size() > TaskDispatcher.MAX_INLINE_FILE_COUNT / 4,
         () -> new FileLookup(files, store).findAdditions(sources, statistics));
   }
 
@@ -242,7 +243,7 @@ public final class FileIndex {
     List<StoredPart> parts = sources.checkpointParts().getParts();
     boolean changesLayout =
         !parts.isEmpty() && parts.stream().noneMatch(part -> part.getLayout() == layout);
-    return Work.runInBackground(
+    return TaskDispatcher.runInBackground(
         store,
         () ->
             rewriteAll || changesLayout
@@ -254,7 +255,7 @@ public final class FileIndex {
    * Loads the parts of {@code manifest} that warm scans would otherwise wait for after a rebase.
    */
   public CompletableFuture<Void> prefetchParts(FileIndexManifest manifest) {
-    return Work.runInBackground(
+    return TaskDispatcher.runInBackground(
         store, () -> loadParts(findReplacementParts(manifest), this::findUsedStatistics));
   }
 
@@ -287,7 +288,7 @@ public final class FileIndex {
     return new FileIndex(
         nextStore,
         new Base(version, manifest.getMergeCredit(), history),
-        new Sources(PartSet.fromManifest(manifest), tail, specs),
+        new IndexSegments(PartSet.fromManifest(manifest), tail, specs),
         Math.max(lastVersion, version),
         isOpening ? manifest.getDigest() : digest);
   }

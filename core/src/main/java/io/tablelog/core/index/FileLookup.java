@@ -37,7 +37,7 @@ final class FileLookup {
   }
 
   /** Returns the files that are no copy of a live file. */
-  CompletableFuture<List<DataFile>> findMissing(Sources sources) {
+  CompletableFuture<List<DataFile>> findMissing(IndexSegments sources) {
     return Futures.mapConcurrently(
             listRelevantSources(sources),
             LOAD_CONCURRENCY,
@@ -53,7 +53,7 @@ final class FileLookup {
    * have one. That addition may have other attributes, and may have been removed.
    */
   CompletableFuture<Map<DataFile, DataFile>> findAdditions(
-      Sources sources, StatisticsSelection statistics) {
+      IndexSegments sources, StatisticsSelection statistics) {
     Map<DataFile, DataFile> additions = new ConcurrentHashMap<>();
     return Futures.mapConcurrently(
             listRelevantSources(sources),
@@ -105,7 +105,7 @@ final class FileLookup {
    * Returns the files with statistics that their additions lack. The content hash proves only the
    * statistics of a description that omits none.
    */
-  private CompletableFuture<Set<DataFile>> findMismatchedFiles(Sources sources) {
+  private CompletableFuture<Set<DataFile>> findMismatchedFiles(IndexSegments sources) {
     Set<Integer> fieldIds = new HashSet<>();
     List<DataFile> unproven = new ArrayList<>();
     for (DataFile file : files) {
@@ -130,7 +130,7 @@ final class FileLookup {
                     .collect(Collectors.toSet()));
   }
 
-  private List<Source> listRelevantSources(Sources sources) {
+  private List<Source> listRelevantSources(IndexSegments sources) {
     KeyRange hull =
         KeyRange.coverPrefixes(files[0].getSortKey(), files[files.length - 1].getSortKey());
     List<Source> relevant = new ArrayList<>(sources.tail().getSegments());
@@ -143,7 +143,7 @@ final class FileLookup {
   }
 
   private int findIndex(byte[] key) {
-    return Search.findFirst(0, files.length, index -> files[index].compareToKey(key) >= 0);
+    return IndexSearch.findFirst(0, files.length, index -> files[index].compareToKey(key) >= 0);
   }
 
   private void countPart(FilePart part) {
@@ -181,10 +181,11 @@ final class FileLookup {
         blockIndex++;
       } else if (comparison < 0) {
         blockIndex =
-            Search.findNext(blockIndex + 1, block.size(), i -> block.get(i).compareTo(file) >= 0);
+            IndexSearch.findNext(
+                blockIndex + 1, block.size(), i -> block.get(i).compareTo(file) >= 0);
       } else {
         fileIndex =
-            Search.findNext(fileIndex + 1, files.length, i -> files[i].compareTo(stored) >= 0);
+            IndexSearch.findNext(fileIndex + 1, files.length, i -> files[i].compareTo(stored) >= 0);
       }
     }
   }

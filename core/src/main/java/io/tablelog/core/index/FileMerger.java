@@ -139,7 +139,8 @@ final class FileMerger {
     int countBelow(DataFile file, Comparator<DataFile> order) {
       return order.compare(head, file) >= 0
           ? 0
-          : Search.findNext(index + 1, slice.size(), i -> order.compare(slice.get(i), file) >= 0)
+          : IndexSearch.findNext(
+                  index + 1, slice.size(), i -> order.compare(slice.get(i), file) >= 0)
               - index;
     }
 

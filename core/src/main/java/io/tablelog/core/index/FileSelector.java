@@ -134,9 +134,9 @@ final class FileSelector {
     }
     SortedFiles added = sides.files().added();
     int fileCount = candidates == null ? Span.countFiles(sides.added()) : candidates.length;
-    return Work.computeValue(
+    return TaskDispatcher.computeValue(
         executor,
-        fileCount > (readsStatistics ? 1 : 4) * Work.MAX_INLINE_FILE_COUNT,
+        fileCount > (readsStatistics ? 1 : 4) * TaskDispatcher.MAX_INLINE_FILE_COUNT,
         () ->
             createInputs(
                 sides,
@@ -197,7 +197,7 @@ final class FileSelector {
         break;
       }
       next =
-          Search.findNext(
+          IndexSearch.findNext(
               next + 1,
               ranges.size(),
               i -> files.getFile(to).compareToKey(ranges.get(i).end()) < 0);
@@ -241,7 +241,7 @@ final class FileSelector {
       int to =
           last.isInPartition(partition)
               ? span.to()
-              : Search.findNext(
+              : IndexSearch.findNext(
                   from + 1, span.to(), i -> !files.getFile(i).isInPartition(partition));
       if (predicate.mayMatch(first)) {
         appendSpan(matches, from, to);

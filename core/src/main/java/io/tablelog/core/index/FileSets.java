@@ -70,12 +70,13 @@ public final class FileSets {
    */
   public static CompletableFuture<LoadedSet> loadVerified(FileSet set, PartStore store) {
     if (set.getPartsCount() == 0) {
-      return Work.computeUrgently(
+      return TaskDispatcher.computeUrgently(
           store, set.getInlineFiles().size() > 256 << 10, () -> checkSet(set, List.of()));
     }
     return Futures.mapConcurrently(
             set.getPartsList(), CONCURRENCY, part -> loadVerifiedPart(part, store))
-        .thenCompose(parts -> Work.computeUrgently(store, true, () -> checkSet(set, parts)));
+        .thenCompose(
+            parts -> TaskDispatcher.computeUrgently(store, true, () -> checkSet(set, parts)));
   }
 
   /**
@@ -132,7 +133,8 @@ public final class FileSets {
   private static CompletableFuture<VerifiedPart> loadVerifiedPart(
       PartReference reference, PartStore store) {
     return Futures.callOperation(() -> loadStoredPart(reference, store))
-        .thenCompose(part -> Work.computeUrgently(store, true, () -> checkPart(reference, part)));
+        .thenCompose(
+            part -> TaskDispatcher.computeUrgently(store, true, () -> checkPart(reference, part)));
   }
 
   private static CompletableFuture<FilePart> loadStoredPart(

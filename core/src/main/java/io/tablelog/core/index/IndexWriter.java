@@ -18,7 +18,7 @@ final class IndexWriter {
   private static final int JOB_CONCURRENCY = 2;
   private static final int REMAINDER_JOB_CONCURRENCY = 8;
 
-  private final Sources sources;
+  private final IndexSegments sources;
   private final long version;
   private final PartLayout layout;
   private final PartWriter writer;
@@ -28,7 +28,7 @@ final class IndexWriter {
 
   /** {@code store} reads {@code sources}. Only a full rewrite may use a writer of another store. */
   IndexWriter(
-      Sources sources, PartStore store, long version, PartLayout layout, PartWriter writer) {
+      IndexSegments sources, PartStore store, long version, PartLayout layout, PartWriter writer) {
     this.layout = layout;
     this.sources = sources;
     this.version = version;
@@ -60,7 +60,7 @@ final class IndexWriter {
   }
 
   private CompletableFuture<Boolean> rewriteNextPage(int tier) {
-    int pageByteCount = (int) (Sources.computeWorkingByteCount(store) / 4);
+    int pageByteCount = (int) (IndexSegments.computeWorkingByteCount(store) / 4);
     return new PageScan(
             sources,
             store,
@@ -70,7 +70,7 @@ final class IndexWriter {
             pageByteCount,
             store.getScheduler().getBackgroundExecutor()::execute)
         .readPage()
-        .thenCompose(page -> Work.runInBackground(store, () -> writePage(page, tier)));
+        .thenCompose(page -> TaskDispatcher.runInBackground(store, () -> writePage(page, tier)));
   }
 
   private CompletableFuture<Boolean> writePage(FilePage page, int tier) {

@@ -47,7 +47,7 @@ final class KeySamples {
     int belowCount = countSamplesBelow(sample, false);
     boolean hasTie = belowCount < samples.length && samples[belowCount] == sample;
     int firstAbove = hasTie ? countSamplesBelow(sample, true) : belowCount;
-    return Search.findFirst(
+    return IndexSearch.findFirst(
         belowCount == 0 ? 0 : (belowCount - 1) * STRIDE + 1,
         Math.min(fileCount, firstAbove * STRIDE),
         index -> files.getFile(index).compareToKey(key) >= 0);
@@ -55,7 +55,7 @@ final class KeySamples {
 
   private int countSamplesBelow(long sample, boolean includesEqual) {
     int minOrder = includesEqual ? 1 : 0;
-    return Search.findFirst(
+    return IndexSearch.findFirst(
         0, samples.length, index -> Long.compareUnsigned(samples[index], sample) >= minOrder);
   }
 

@@ -29,7 +29,7 @@ record MergeJob(List<? extends Source> inputs, List<KeyRange> ranges, int tier, 
     return Futures.collectResults(inputs.stream().map(input -> loadInput(input, store)).toList())
         .thenCompose(
             parts ->
-                Work.computeValue(
+                TaskDispatcher.computeValue(
                     store.getScheduler().getBackgroundExecutor(),
                     true,
                     () -> mergeParts(parts, layout, store)))

@@ -43,14 +43,14 @@ final class MergePlanner {
   private MergePlanner(List<StoredPart> parts, long credit, PartStore store) {
     this.store = store;
     this.credit = credit;
-    maxJobByteCount = Sources.computeWorkingByteCount(store);
+    maxJobByteCount = IndexSegments.computeWorkingByteCount(store);
     keptParts = new LinkedHashSet<>(parts.stream().sorted(StoredPart.START_ORDER).toList());
   }
 
-  static Plan planMerges(Sources sources, long credit, PartStore store) {
+  static Plan planMerges(IndexSegments sources, long credit, PartStore store) {
     // Saved credit is released slowly, so that one checkpoint's work follows its own tail. Removals
     // get more of it, because they hold memory until they are merged.
-    long maxJobByteCount = Sources.computeWorkingByteCount(store);
+    long maxJobByteCount = IndexSegments.computeWorkingByteCount(store);
     long savedCredit = Math.max(credit - 4 * maxJobByteCount, 0);
     MergePlanner planner =
         new MergePlanner(sources.checkpointParts().getParts(), credit - savedCredit, store);

@@ -20,9 +20,9 @@ final class PageScan {
   private static final int FIRST_WINDOW_PART_COUNT = 2;
   private static final int MAX_WINDOW_PART_COUNT = 512;
   private static final int MAX_INLINE_PART_COUNT = 64;
-  private static final int MAX_INLINE_MERGE_FILE_COUNT = 2 * Work.MAX_INLINE_FILE_COUNT;
+  private static final int MAX_INLINE_MERGE_FILE_COUNT = 2 * TaskDispatcher.MAX_INLINE_FILE_COUNT;
 
-  private final Sources sources;
+  private final IndexSegments sources;
   private final PartStore store;
   private final BoundPredicate predicate;
   private final FileSelector selector;
@@ -42,7 +42,7 @@ final class PageScan {
   private ByteString resumeToken = ByteString.EMPTY;
 
   PageScan(
-      Sources sources,
+      IndexSegments sources,
       PartStore store,
       BoundPredicate predicate,
       StatisticsSelection statistics,
@@ -78,7 +78,7 @@ final class PageScan {
     if (isWide) {
       executor.checkWideScan();
     }
-    return Work.runTask(executor, isWide, () -> readWindows(isWide))
+    return TaskDispatcher.runTask(executor, isWide, () -> readWindows(isWide))
         .thenApply(unused -> buildPage());
   }
 
@@ -89,7 +89,8 @@ final class PageScan {
         .thenCompose(
             continues ->
                 continues
-                    ? Futures.repeatStep(() -> Work.runTask(executor, isLong, this::readWindow))
+                    ? Futures.repeatStep(
+                        () -> TaskDispatcher.runTask(executor, isLong, this::readWindow))
                     : CompletableFuture.completedFuture(null));
   }
 
@@ -118,7 +119,7 @@ final class PageScan {
   }
 
   private int countWindowParts() {
-    long downloadBudget = Sources.computeWorkingByteCount(store);
+    long downloadBudget = IndexSegments.computeWorkingByteCount(store);
     int count = 0;
     int optionalCount = 0;
     for (; count < pendingParts.size(); count++) {
@@ -135,7 +136,7 @@ final class PageScan {
 
   /** Starts to load the parts of later windows and pages. Their readers report any failure. */
   private void readAhead() {
-    long budget = Sources.computeWorkingByteCount(store) / 2;
+    long budget = IndexSegments.computeWorkingByteCount(store) / 2;
     for (int index = 0; index < pendingParts.size() && budget > 0; index++) {
       StoredPart part = pendingParts.get(index);
       budget -= part.estimateByteCount(selector.getStatistics());
@@ -152,7 +153,7 @@ final class PageScan {
     for (FileMerger.Input input : inputs) {
       addedFileCount += input.isRemoval() ? 0 : input.fileCount();
     }
-    return Work.computeValue(
+    return TaskDispatcher.computeValue(
         executor,
         addedFileCount > MAX_INLINE_MERGE_FILE_COUNT,
         () -> {

@@ -47,7 +47,8 @@ final class PartBuilder {
             ? partByteCount
             : Math.min(
                 (long) MAX_COLUMNAR_SIZE_RATIO * partByteCount,
-                Sources.computeWorkingByteCount(store) / Sources.MIN_WORKING_PART_COUNT);
+                IndexSegments.computeWorkingByteCount(store)
+                    / IndexSegments.MIN_WORKING_PART_COUNT);
     return new PartBuilder(partByteCount, maxPartByteCount).buildParts(inputs);
   }
 

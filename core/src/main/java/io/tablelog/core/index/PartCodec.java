@@ -61,7 +61,7 @@ final class PartCodec {
                     stored -> {
                       // Only the attempts to commit a part read it without its edit.
                       store.evictCached(unedited, FILES);
-                      return Work.computeUrgently(
+                      return TaskDispatcher.computeUrgently(
                           store, true, () -> PartEdits.applyEdit(stored, reference.getEdit()));
                     }));
   }
@@ -76,7 +76,7 @@ final class PartCodec {
         layout == PartLayout.COLUMNS ? splitRowParts(parts, writer.getStore()) : parts,
         WRITE_CONCURRENCY,
         part ->
-            Work.runInBackground(
+            TaskDispatcher.runInBackground(
                 writer.getStore(),
                 () ->
                     layout == PartLayout.COLUMNS && ColumnarPartCodec.supportsPart(part)

@@ -60,7 +60,7 @@ final class PartSet {
       int next = 0;
       for (KeyRange range : ranges) {
         next =
-            Search.findFirst(
+            IndexSearch.findFirst(
                 next,
                 run.size(),
                 index -> KeyRange.isBefore(range.start(), run.get(index).getRange().end()));

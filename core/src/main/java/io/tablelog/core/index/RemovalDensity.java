@@ -73,9 +73,10 @@ final class RemovalDensity {
     for (StoredPart part : parts) {
       KeyRange range = part.getRange();
       int first =
-          Search.findFirst(
+          IndexSearch.findFirst(
               0, windows.size(), i -> KeyRange.isBefore(range.start(), windows.get(i).end()));
-      int end = Search.findNext(first, windows.size(), i -> !windows.get(i).overlapsRange(range));
+      int end =
+          IndexSearch.findNext(first, windows.size(), i -> !windows.get(i).overlapsRange(range));
       for (int window = first; window < end; window++) {
         removedByteCounts[window] += (double) part.getRemovedByteCount() / (end - first);
         byteCounts[window] += (double) part.getBodyByteCount() / (end - first);

@@ -63,7 +63,8 @@ final class RemovalFilter {
       return files.size();
     }
     DataFile lowest = removals.element().getHead();
-    return Search.findNext(from, files.size(), index -> files.get(index).compareTo(lowest) >= 0);
+    return IndexSearch.findNext(
+        from, files.size(), index -> files.get(index).compareTo(lowest) >= 0);
   }
 
   private boolean emitFiles(FileList files, int from, int to) {

@@ -91,7 +91,7 @@ public final class ScanResult extends AbstractList<DataFile> implements RandomAc
     }
     DataFile limit = blocks[blockIndex + 1].get(0);
     return files.subList(
-        0, Search.findNext(0, files.size(), index -> files.get(index).compareTo(limit) >= 0));
+        0, IndexSearch.findNext(0, files.size(), index -> files.get(index).compareTo(limit) >= 0));
   }
 
   private static FileList changeBlock(FileList block, FileList added, FileList removed) {

@@ -37,9 +37,9 @@ public final class StagedFiles {
   /** Stages {@code files}, unless they fit inline. */
   public static CompletableFuture<StagedFiles> stageFiles(List<DataFile> files, PartWriter writer) {
     PartStore store = writer.getStore();
-    return Work.runUrgentTask(
+    return TaskDispatcher.runUrgentTask(
         store,
-        files.size() > Work.MAX_INLINE_FILE_COUNT,
+        files.size() > TaskDispatcher.MAX_INLINE_FILE_COUNT,
         () -> {
           long byteCount = files.stream().mapToLong(DataFile::getListedByteCount).sum();
           if (byteCount <= getMaxInlineByteCount(store)) {
@@ -51,7 +51,8 @@ public final class StagedFiles {
           return Futures.mapConcurrently(
                   splitBySize(sorted, choosePartByteCount(byteCount, store)),
                   FileSets.CONCURRENCY,
-                  partFiles -> Work.runUrgentTask(store, true, () -> stagePart(partFiles, writer)))
+                  partFiles ->
+                      TaskDispatcher.runUrgentTask(store, true, () -> stagePart(partFiles, writer)))
               .thenApply(StagedFiles::concatParts);
         });
   }
@@ -120,7 +121,7 @@ public final class StagedFiles {
 
   private void skipFile(FileSet.Builder amended, DataFile file) {
     int partIndex =
-        Search.findFirst(
+        IndexSearch.findFirst(
                 0, parts.size(), index -> parts.get(index).added().getFile(0).compareTo(file) > 0)
             - 1;
     amended

@@ -46,7 +46,7 @@ public final class StagedRedaction {
         .thenCompose(
             files ->
                 files.added().getFileCount() > 0
-                    ? Work.runInBackground(store, () -> writeFiles(part, files, store))
+                    ? TaskDispatcher.runInBackground(store, () -> writeFiles(part, files, store))
                     : copyFiles(PartEdits.clearEdit(part), store)
                         .thenApply(copy -> copy.toBuilder().setEdit(part.getEdit()).build()));
   }

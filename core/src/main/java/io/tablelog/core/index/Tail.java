@@ -71,7 +71,7 @@ final class Tail {
       }
     }
     int count = stagedVersions.size();
-    int first = Search.findFirst(0, count, i -> stagedVersions.get(i) > version);
+    int first = IndexSearch.findFirst(0, count, i -> stagedVersions.get(i) > version);
     return new Tail(
         remaining,
         List.copyOf(stagedVersions.subList(first, count)),

@@ -60,7 +60,7 @@ final class TailSegment implements Source {
     CompletableFuture<FilePart> created =
         start.thenCompose(
             unused ->
-                Work.computeUrgently(
+                TaskDispatcher.computeUrgently(
                     store, getByteCount() > MAX_INLINE_SORT_BYTE_COUNT, () -> sortChanges(store)));
     if (!files.compareAndSet(current, created)) {
       return loadFiles(statistics, store, priority);

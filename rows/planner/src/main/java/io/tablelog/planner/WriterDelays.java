@@ -97,10 +97,10 @@ final class WriterDelays {
     if (hasOnlyAppends || maxHold.isZero() || ++rewriteRoundCount < 2) {
       return false;
     }
-    boolean shrinksUnaided =
+    boolean isBacklogConverging =
         lastRoundDuration.compareTo(LONG_ROUND) > 0
             && backlog.getWeight() < MAX_SHRINKING_RATIO * lastRoundWeight;
-    if (shrinksUnaided || clock.elapsed().compareTo(reservationEnd) < 0) {
+    if (isBacklogConverging || clock.elapsed().compareTo(reservationEnd) < 0) {
       return false;
     }
     Duration duration =

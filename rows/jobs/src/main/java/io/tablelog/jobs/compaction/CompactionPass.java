@@ -62,7 +62,7 @@ final class CompactionPass {
           groups.isEmpty() ? List.of() : copier.copyReadableFiles(transaction, groups);
       // An overwrite that was declared during the copy would fail if its files were compacted.
       LeaseClaims claims =
-          LeaseClaims.readLasting(
+          LeaseClaims.readClaimsAfterBackoff(
               table, transaction, Lists.transform(copies, FileCopy::getPartition));
       return new CopiedBatch(
           transaction,

@@ -31,7 +31,8 @@ record LeaseClaims(BoundPredicate declaredRows, BoundPredicate reservedRows) {
   }
 
   /** Like {@link #readOthers}, but first lets other compactors withdraw from {@code partitions}. */
-  static LeaseClaims readLasting(Table table, Transaction own, List<Partition> partitions) {
+  static LeaseClaims readClaimsAfterBackoff(
+      Table table, Transaction own, List<Partition> partitions) {
     LeaseClaims claims = readOthers(table, own);
     if (partitions.stream().noneMatch(claims::isDeclared)) {
       return claims;

@@ -5,8 +5,8 @@ import java.util.function.IntPredicate;
 /**
  * Finds the first index in {@code [from, to)} at which a monotonic condition holds, or {@code to}.
  */
-final class Search {
-  private Search() {}
+final class IndexSearch {
+  private IndexSearch() {}
 
   /** Uses binary search. */
   static int findFirst(int from, int to, IntPredicate condition) {

@@ -7,11 +7,11 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** Keeps long computations off the calling thread, which may be the commit loop's. */
-final class Work {
+final class TaskDispatcher {
   /** The number of files that can be sorted or evaluated in about a millisecond. */
   static final int MAX_INLINE_FILE_COUNT = 4096;
 
-  private Work() {}
+  private TaskDispatcher() {}
 
   /** Starts {@code task} on {@code executor} if {@code isLong}, and otherwise now. */
   static <T> CompletableFuture<T> runTask(

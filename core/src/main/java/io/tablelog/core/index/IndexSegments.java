@@ -10,8 +10,8 @@ import java.util.List;
  *
  * @param specs includes the partition specification of every live or recently changed file
  */
-record Sources(PartSet checkpointParts, Tail tail, List<PartitionSpec> specs) {
-  static final Sources EMPTY = new Sources(PartSet.EMPTY, Tail.EMPTY, List.of());
+record IndexSegments(PartSet checkpointParts, Tail tail, List<PartitionSpec> specs) {
+  static final IndexSegments EMPTY = new IndexSegments(PartSet.EMPTY, Tail.EMPTY, List.of());
 
   static final int MIN_WORKING_PART_COUNT = 8;
   private static final int MAX_WORKING_PART_COUNT = 64;
