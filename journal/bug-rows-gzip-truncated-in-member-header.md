@@ -3,6 +3,6 @@
 - **Found by:** A model tester's lead, and the test below showed it.
 - **Symptom:** If a member ended at a boundary of the 64 KiB buffer, a file that was cut in the next header loaded without its remaining rows.
 - **Cause:** The check looked for unread bytes, but the JDK had consumed the partial header and ignored its error.
-- **Fix:** It compares the end of the last complete member with the length of the file.
+- **Fix:** Commons Compress reads the members, and refuses any bytes after the last complete one.
 - **Cost:** None.
-- **Test:** `StrictGzipInputStreamTest`
+- **Test:** `TextFilesTest`

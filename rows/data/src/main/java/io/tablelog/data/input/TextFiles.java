@@ -18,9 +18,13 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.UnaryOperator;
 import java.util.zip.ZipException;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
+import org.apache.commons.io.input.TaggedInputStream;
 
 /** Decompresses and decodes text files as a stream. */
 final class TextFiles {
@@ -87,9 +91,34 @@ final class TextFiles {
     if (input.available() == 0) {
       throw new EOFException("The file is empty");
     }
-    return extension.equals("gz")
-        ? new StrictGzipInputStream(input)
-        : new StrictZstdInputStream(input);
+    return extension.equals("gz") ? decompressGzip(input) : new StrictZstdInputStream(input);
+  }
+
+  /**
+   * Decompresses all members of {@code file}, and throws {@link ZipException} for invalid bytes.
+   * The JDK's stream ends without an error at a damaged header of any member but the first.
+   */
+  static InputStream decompressGzip(InputStream file) throws IOException {
+    TaggedInputStream tagged = new TaggedInputStream(file);
+    UnaryOperator<IOException> translateFailure =
+        failure ->
+            tagged.isCauseOf(failure) || failure instanceof EOFException
+                ? failure
+                : new ZipException(failure.getMessage());
+    try {
+      return new ProxyInputStream(
+          GzipCompressorInputStream.builder()
+              .setInputStream(tagged)
+              .setDecompressConcatenated(true)
+              .get()) {
+        @Override
+        protected void handleIOException(IOException failure) throws IOException {
+          throw translateFailure.apply(failure);
+        }
+      };
+    } catch (IOException e) {
+      throw translateFailure.apply(e);
+    }
   }
 
   /** Keeps {@link BufferedReader#readLine} from holding a whole file that has no line breaks. */

@@ -12,9 +12,9 @@ import java.util.Random;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 
-class StrictGzipInputStreamTest {
+class TextFilesTest {
   @Test
-  void detectsTruncatedHeaderAtEachOffsetNearTheEndOfItsBuffer() throws IOException {
+  void detectsTruncatedGzipHeaderAtEachOffsetNearBufferBoundary() throws IOException {
     for (int length = (1 << 16) - 60; length < (1 << 16) + 10; length++) {
       byte[] content = new byte[length];
       new Random(length).nextBytes(content);
@@ -33,7 +33,7 @@ class StrictGzipInputStreamTest {
   }
 
   private static byte[] decompressFile(byte[] file) throws IOException {
-    try (var input = new StrictGzipInputStream(new ByteArrayInputStream(file))) {
+    try (var input = TextFiles.decompressGzip(new ByteArrayInputStream(file))) {
       return input.readAllBytes();
     }
   }
