@@ -25,7 +25,7 @@ public final class FileOperations {
     Lineage lineage = Lineage.newBuilder().setAddedVersion(1_000_000).build();
     FileList numbered = UnnumberedFiles.assignLineage(List.of(files), lineage).get(0);
     measureOperations("with row ids", numbered);
-    measureOperations("as planned", StatisticsSelection.NONE.projectFiles(numbered));
+    measureOperations("as planned", FileList.projectFiles(StatisticsSelection.NONE, numbered));
   }
 
   private static void measureOperations(String label, FileList files) {

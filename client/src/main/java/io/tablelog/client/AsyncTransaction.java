@@ -8,9 +8,11 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.DisjunctionIndex;
 import io.tablelog.core.expression.PartitionPredicates;
 import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
+import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.AlterTable;
 import io.tablelog.core.format.DataChange;
@@ -189,7 +191,7 @@ public final class AsyncTransaction {
       commit.removeFiles(
           snapshot.getFormatVersion() < 2
               ? files
-              : readStatistics.projectFiles(List.copyOf(files)));
+              : FileList.projectFiles(readStatistics, List.copyOf(files)));
     }
   }
 
@@ -240,7 +242,8 @@ public final class AsyncTransaction {
         () ->
             lease.renewLease(
                 RenewLease.newBuilder()
-                    .setDeclaredPredicate(getSnapshot().bindPredicate(predicate).toProto())));
+                    .setDeclaredPredicate(
+                        PredicateCodec.encodePredicate(getSnapshot().bindPredicate(predicate)))));
   }
 
   public CompletableFuture<Void> reserveRows(Predicate predicate, Duration duration) {
@@ -273,7 +276,7 @@ public final class AsyncTransaction {
    * Internal to Tablelog's modules.
    */
   public void setHoldPredicate(Predicate predicate) {
-    hold.setPredicate(getSnapshot().bindPredicate(predicate).toProto());
+    hold.setPredicate(PredicateCodec.encodePredicate(getSnapshot().bindPredicate(predicate)));
   }
 
   public void setPreviewListener(Consumer<List<DataFile>> listener) {
@@ -524,7 +527,8 @@ public final class AsyncTransaction {
           CommitRequest.newBuilder()
               .setReadVersion(snapshot.getVersion())
               .setDependsOnFileLayout(dependsOnFileLayout);
-      reads.forEach(predicate -> request.addReadPredicates(predicate.toProto()));
+      reads.forEach(
+          predicate -> request.addReadPredicates(PredicateCodec.encodePredicate(predicate)));
       hold.addHoldRequest(request);
       if (alteration != null) {
         request.setAlteration(alteration);
@@ -550,7 +554,7 @@ public final class AsyncTransaction {
   private Reservation createReservation(Predicate predicate, Duration duration) {
     checkArgument(!duration.isNegative(), "duration=%s must not be negative", duration);
     return Reservation.newBuilder()
-        .setPredicate(getSnapshot().bindPredicate(predicate).toProto())
+        .setPredicate(PredicateCodec.encodePredicate(getSnapshot().bindPredicate(predicate)))
         .setDurationMs(duration.toMillis())
         .build();
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.DisjunctionIndex;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.DataChange;
@@ -159,7 +160,9 @@ final class ChangeReader {
             .setAfterVersion(startVersion)
             .setThroughVersion(throughVersion);
     if (!predicate.equals(BoundPredicate.ALWAYS_TRUE)) {
-      request.setPredicate(predicate.toProto()).setPredicateIncarnation(session.getIncarnation());
+      request
+          .setPredicate(PredicateCodec.encodePredicate(predicate))
+          .setPredicateIncarnation(session.getIncarnation());
     }
     return session
         .getService()

@@ -2,6 +2,7 @@ package io.tablelog.client;
 
 import com.google.common.base.Enums;
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.Reservation;
@@ -95,7 +96,7 @@ public record LeaseInfo(
         lease.hasPinnedVersion() ? OptionalLong.of(lease.getPinnedVersion()) : OptionalLong.empty(),
         lease.getMarkedSequence() != 0,
         lease.hasDeclaredPredicate()
-            ? Optional.of(BoundPredicate.fromProto(lease.getDeclaredPredicate()))
+            ? Optional.of(PredicateCodec.decodePredicate(lease.getDeclaredPredicate()))
             : Optional.empty(),
         reservation.map(ReservedRows::endTime),
         Stream.concat(
@@ -109,7 +110,7 @@ public record LeaseInfo(
     }
     return Optional.of(
         new ReservedRows(
-            BoundPredicate.fromProto(reservation.getPredicate()),
+            PredicateCodec.decodePredicate(reservation.getPredicate()),
             Instant.ofEpochMilli(reservation.getStartTimestampMs() + reservation.getDurationMs())));
   }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.DataChange;
@@ -90,7 +91,7 @@ public final class TableCreation implements TableWrite {
       commit.checkModifiable();
       snapshot.checkOrigin(session, request.getCreation().getReplacedIncarnation());
       BoundPredicate bound = snapshot.bindPredicate(predicate);
-      request.addReadPredicates(bound.toProto());
+      request.addReadPredicates(PredicateCodec.encodePredicate(bound));
       replacedFieldChecks.add(
           DefinitionCheck.rejectReplacedFields(snapshot.getDefinition().getSchema()));
       wideningChecks.add(

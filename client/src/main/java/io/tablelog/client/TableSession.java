@@ -10,6 +10,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.StatisticsSelection;
@@ -160,7 +161,7 @@ final class TableSession {
       long version, BoundPredicate predicate, StatisticsSelection statistics) {
     return selectStatistics(ReadRequest.newBuilder(), statistics)
         .setVersion(version)
-        .setPredicate(predicate.toProto());
+        .setPredicate(PredicateCodec.encodePredicate(predicate));
   }
 
   CompletableFuture<ReadResponse> sendRead(ReadRequest.Builder request) {
@@ -337,7 +338,7 @@ final class TableSession {
       Predicate predicate,
       BoundPredicate bound,
       RequestContext context) {
-    return readWithDefinition(request.setPredicate(bound.toProto()), context)
+    return readWithDefinition(request.setPredicate(PredicateCodec.encodePredicate(bound)), context)
         .thenCompose(first -> completePlan(first, predicate, bound, 0, context));
   }
 
@@ -356,7 +357,8 @@ final class TableSession {
     if (bound.equals(sent) && first.page().isLast()) {
       return completedFuture(new ScanPlan(snapshot, first.page().getFiles()));
     }
-    ReadRequest.Builder request = first.page().request().toBuilder().setPredicate(bound.toProto());
+    ReadRequest.Builder request =
+        first.page().request().toBuilder().setPredicate(PredicateCodec.encodePredicate(bound));
     CompletableFuture<PlanPage> page =
         bound.equals(sent)
             ? completedFuture(first.page())

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.StatisticsSelection;
@@ -83,7 +84,9 @@ class RepeatedPlanTest extends DirectModeFixture {
     ReadRequest request =
         TableSession.selectStatistics(ReadRequest.newBuilder(), StatisticsSelection.NONE)
             .setTable("tags")
-            .setPredicate(hasTag(tag).bindToSchema(table.getDefinition().getSchema()).toProto())
+            .setPredicate(
+                PredicateCodec.encodePredicate(
+                    hasTag(tag).bindToSchema(table.getDefinition().getSchema())))
             .build();
     return cache
         .readPage(request, read -> pool.readSnapshot(read).thenApply(page -> lastResponse = page))

@@ -11,6 +11,7 @@ import io.grpc.Metadata;
 import io.tablelog.client.Append;
 import io.tablelog.client.Table;
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.ReadRequest;
@@ -65,7 +66,7 @@ class StoppedReaderTest extends ServerFixture {
         ReadRequest.newBuilder()
             .setTable(TABLE)
             .setCapabilities(TableFormats.CAPABILITIES)
-            .setPredicate(BoundPredicate.ALWAYS_TRUE.toProto())
+            .setPredicate(PredicateCodec.encodePredicate(BoundPredicate.ALWAYS_TRUE))
             .build();
     for (int index = 0; index < SCANS_PER_READER; index++) {
       ClientCall<ReadRequest, ReadResponse> call =

@@ -13,6 +13,7 @@ import io.tablelog.client.TableNotFoundException;
 import io.tablelog.client.Transaction;
 import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.BatchKey;
@@ -264,9 +265,9 @@ class TableServerTest extends ServerFixture {
         ReadRequest.newBuilder()
             .setTable(TABLE)
             .setPredicate(
-                Predicates.equal("tag", "x".repeat(2 << 20))
-                    .bindToSchema(DEFINITION.getSchema())
-                    .toProto())
+                PredicateCodec.encodePredicate(
+                    Predicates.equal("tag", "x".repeat(2 << 20))
+                        .bindToSchema(DEFINITION.getSchema())))
             .build();
     List<CompletableFuture<ReadResponse>> reads =
         Stream.generate(() -> connection.readSnapshot(large)).limit(32).toList();

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.DisjunctionIndex;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.Partition;
@@ -51,7 +52,9 @@ final class ReadSet {
     predicates =
         restores
             ? List.of(BoundPredicate.ALWAYS_TRUE)
-            : request.getReadPredicatesList().stream().map(BoundPredicate::fromProto).toList();
+            : request.getReadPredicatesList().stream()
+                .map(PredicateCodec::decodePredicate)
+                .toList();
     indexedPredicates = DisjunctionIndex.indexPredicate(BoundPredicate.or(predicates));
     statistics = StatisticsSelection.of(new BoundPredicate.Or(predicates).getFieldIds());
     // A staged list is already sorted, so this takes one comparison per file.

@@ -4,7 +4,7 @@ import static io.tablelog.core.commit.Refusals.requireCondition;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.collect.Iterables;
-import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
@@ -56,7 +56,7 @@ final class RequestValidator {
     }
     validateDuration(request.getHold().getDurationMs());
     if (request.getHold().hasPredicate()) {
-      var unused = BoundPredicate.fromProto(request.getHold().getPredicate());
+      var unused = PredicateCodec.decodePredicate(request.getHold().getPredicate());
     }
     switch (record.getKindCase()) {
       case ENTRY -> validateEntry(record.getEntry());
@@ -262,7 +262,7 @@ final class RequestValidator {
   private static void validateReservation(Reservation reservation) {
     validateDuration(reservation.getDurationMs());
     if (reservation.getDurationMs() > 0) {
-      var unused = BoundPredicate.fromProto(reservation.getPredicate());
+      var unused = PredicateCodec.decodePredicate(reservation.getPredicate());
     }
   }
 
@@ -270,7 +270,7 @@ final class RequestValidator {
     validateReservation(renewal.getReservation());
     validateReservation(renewal.getRewriteReservation());
     if (renewal.hasDeclaredPredicate()) {
-      var unused = BoundPredicate.fromProto(renewal.getDeclaredPredicate());
+      var unused = PredicateCodec.decodePredicate(renewal.getDeclaredPredicate());
     }
   }
 

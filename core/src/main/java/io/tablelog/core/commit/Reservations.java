@@ -2,6 +2,7 @@ package io.tablelog.core.commit;
 
 import com.google.common.collect.Iterables;
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.Reservation;
 import io.tablelog.core.message.HoldRequest;
@@ -184,7 +185,8 @@ final class Reservations {
     return new Timer(
         key,
         new ReservedPredicate(
-            BoundPredicate.fromProto(reservation.getPredicate()), scheduler.getUrgentExecutor()),
+            PredicateCodec.decodePredicate(reservation.getPredicate()),
+            scheduler.getUrgentExecutor()),
         scheduler.getNanoTime() + remaining.toNanos());
   }
 }

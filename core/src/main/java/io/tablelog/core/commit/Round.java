@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import io.tablelog.core.commit.Decision.Postponed;
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.DataChange;
@@ -340,7 +341,7 @@ final class Round {
         hold,
         leaseId,
         hold.hasPredicate()
-            ? BoundPredicate.fromProto(hold.getPredicate())
+            ? PredicateCodec.decodePredicate(hold.getPredicate())
             : commit.readSet().getPredicate());
     return HoldResponse.Outcome.GRANTED;
   }
@@ -349,7 +350,7 @@ final class Round {
     if (reservations.mustLogHold(hold)) {
       Reservation.Builder reservation =
           Reservation.newBuilder()
-              .setPredicate(predicate.toProto())
+              .setPredicate(PredicateCodec.encodePredicate(predicate))
               .setDurationMs(hold.getDurationMs())
               .setIsHold(transition.getHeader().hasFormat());
       addRecord(

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tablelog.core.commit.FormatRules;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.DisjunctionIndex;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.DataChange;
@@ -43,7 +44,8 @@ final class ChangePage {
     this.request = request;
     this.predicate =
         request.hasPredicate()
-            ? DisjunctionIndex.indexPredicate(BoundPredicate.fromProto(request.getPredicate()))
+            ? DisjunctionIndex.indexPredicate(
+                PredicateCodec.decodePredicate(request.getPredicate()))
             : null;
     response.setThroughVersion(request.getAfterVersion());
   }

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.commit.CompoundCommits;
 import io.tablelog.core.commit.FormatRules;
-import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.format.TableHeader;
@@ -70,7 +70,8 @@ final class SnapshotReader {
     Optional<PageQuery> query =
         request.hasPredicate()
             ? Optional.of(
-                new PageQuery(BoundPredicate.fromProto(request.getPredicate()), request, execution))
+                new PageQuery(
+                    PredicateCodec.decodePredicate(request.getPredicate()), request, execution))
             : Optional.empty();
     return switch (request.getSelectorCase()) {
       case SELECTOR_NOT_SET ->

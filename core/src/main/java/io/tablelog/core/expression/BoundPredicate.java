@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.ImmutableSortedSet;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.format.PredicateProto;
 import io.tablelog.core.schema.PartitionField;
 import io.tablelog.core.schema.Value;
 import java.io.Serializable;
@@ -58,15 +57,6 @@ public sealed interface BoundPredicate extends ConstantPredicates, Serializable 
       ((Junction) this).children().forEach(child -> fieldIds.addAll(child.getFieldIds()));
     }
     return fieldIds;
-  }
-
-  default PredicateProto toProto() {
-    return PredicateCodec.encodePredicate(this);
-  }
-
-  /** Decodes a predicate, or throws {@link IllegalArgumentException} if it is not valid. */
-  static BoundPredicate fromProto(PredicateProto proto) {
-    return PredicateCodec.decodePredicate(proto, 1);
   }
 
   /** Creates a conjunction, flattened and without constant children. */

@@ -10,10 +10,10 @@ import io.tablelog.core.schema.Value;
 import java.util.List;
 
 /** Converts bound predicates to and from their stored form. */
-final class PredicateCodec {
+public final class PredicateCodec {
   private PredicateCodec() {}
 
-  static PredicateProto encodePredicate(BoundPredicate predicate) {
+  public static PredicateProto encodePredicate(BoundPredicate predicate) {
     PredicateProto.Builder proto = PredicateProto.newBuilder();
     if (predicate instanceof BoundPredicate.Junction junction) {
       junction.children().forEach(child -> proto.addChildren(encodePredicate(child)));
@@ -39,7 +39,12 @@ final class PredicateCodec {
     return proto.build();
   }
 
-  static BoundPredicate decodePredicate(PredicateProto proto, int depth) {
+  /** Decodes a predicate, or throws {@link IllegalArgumentException} if it is not valid. */
+  public static BoundPredicate decodePredicate(PredicateProto proto) {
+    return decodePredicate(proto, 1);
+  }
+
+  private static BoundPredicate decodePredicate(PredicateProto proto, int depth) {
     checkDepth(depth);
     Kind kind = proto.getKind();
     int fieldId = proto.getFieldId();

@@ -1,5 +1,6 @@
 package io.tablelog.core.file;
 
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -54,6 +55,11 @@ public final class FileList extends AbstractList<DataFile>
       builder.addFile(file);
     }
     return builder.build();
+  }
+
+  /** Applies {@link StatisticsSelection#projectFile} to each of {@code files}. */
+  public static FileList projectFiles(StatisticsSelection statistics, List<DataFile> files) {
+    return of(statistics.includesAll() ? files : Lists.transform(files, statistics::projectFile));
   }
 
   /** Copies the files of {@code lists} into one list. */

@@ -2,7 +2,6 @@ package io.tablelog.core.file;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
@@ -50,10 +49,5 @@ public record StatisticsSelection(boolean includesAll, List<Integer> fieldIds) {
       return file;
     }
     return fieldIds.isEmpty() ? file.omitStatistics() : file.retainStatistics(fieldIds::contains);
-  }
-
-  /** Applies {@link #projectFile} to each of {@code files}. */
-  public FileList projectFiles(List<DataFile> files) {
-    return FileList.of(includesAll ? files : Lists.transform(files, this::projectFile));
   }
 }

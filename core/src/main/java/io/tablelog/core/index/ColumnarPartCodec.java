@@ -3,6 +3,7 @@ package io.tablelog.core.index;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.StatisticsColumn;
 import io.tablelog.core.file.StatisticsColumns;
 import io.tablelog.core.file.StatisticsSelection;
@@ -135,7 +136,7 @@ final class ColumnarPartCodec {
   private static SortedFiles omitStatistics(SortedFiles files) {
     return new SortedFiles(
         Streams.stream(Iterables.partition(Iterables.concat(files.getBlocks()), FILES_PER_BLOCK))
-            .map(StatisticsSelection.NONE::projectFiles)
+            .map(slice -> FileList.projectFiles(StatisticsSelection.NONE, slice))
             .toList());
   }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.part.LoadPriority;
@@ -150,7 +151,9 @@ final class FileSelector {
     if (sides.source().getLayout() == PartLayout.ROWS) {
       added =
           new FileMerger.Input(
-              Lists.transform(added.slices(), statistics::projectFiles), false, added.fileCount());
+              Lists.transform(added.slices(), slice -> FileList.projectFiles(statistics, slice)),
+              false,
+              added.fileCount());
     }
     return sides.removed().isEmpty()
         ? List.of(added)

@@ -3,6 +3,7 @@ package io.tablelog.core.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
@@ -30,7 +31,7 @@ class ReadSetTest {
     ReadSet readSet =
         new ReadSet(
             CommitRequest.newBuilder()
-                .addReadPredicates(BoundPredicate.ALWAYS_TRUE.toProto())
+                .addReadPredicates(PredicateCodec.encodePredicate(BoundPredicate.ALWAYS_TRUE))
                 .build(),
             ChangedFiles.NONE);
     Upload upload = new Upload(1, 1);
@@ -70,7 +71,8 @@ class ReadSetTest {
     CommitRequest.Builder request = CommitRequest.newBuilder();
     for (long index = 0; index < predicateCount; index++) {
       request.addReadPredicates(
-          new BoundPredicate.In(1, List.of(Value.ofLong(4 * index)), false, false).toProto());
+          PredicateCodec.encodePredicate(
+              new BoundPredicate.In(1, List.of(Value.ofLong(4 * index)), false, false)));
     }
     ReadSet readSet = new ReadSet(request.build(), ChangedFiles.NONE);
     String path = new Upload(1, 1).createDataKey("file");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.message.CommitRequest;
@@ -71,12 +72,12 @@ class RoundIsolationTest {
         .getReservationBuilder()
         .setDurationMs(30_000)
         .setPredicate(
-            BoundPredicate.or(
+            PredicateCodec.encodePredicate(
+                BoundPredicate.or(
                     IntStream.range(100, 1100)
                         .mapToObj(day -> TestTable.bindPredicate(Predicates.equal("day", day)))
-                        .map(BoundPredicate::fromProto)
-                        .toList())
-                .toProto());
+                        .map(PredicateCodec::decodePredicate)
+                        .toList())));
     TableEngine engine =
         new EnginePool(table.store, suspending, EngineSettings.createDefault())
             .getEngine(TestTable.NAME);

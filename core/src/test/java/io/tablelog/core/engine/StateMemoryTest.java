@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.checkpoint.StateLoader;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
@@ -311,9 +312,9 @@ class StateMemoryTest {
           }
         };
     PredicateProto longPredicate =
-        Predicates.in("a", Stream.generate(() -> "m" + createText()).limit(1_000).toList())
-            .bindToSchema(TableDefinition.parseText("a string").getSchema())
-            .toProto();
+        PredicateCodec.encodePredicate(
+            Predicates.in("a", Stream.generate(() -> "m" + createText()).limit(1_000).toList())
+                .bindToSchema(TableDefinition.parseText("a string").getSchema()));
     List<CompletableFuture<ReadResponse>> scans = new ArrayList<>();
     for (String name : TABLE_NAMES) {
       ReadRequest.Builder request =

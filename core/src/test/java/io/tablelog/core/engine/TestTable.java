@@ -2,6 +2,7 @@ package io.tablelog.core.engine;
 
 import com.google.protobuf.ByteString;
 import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
@@ -138,7 +139,7 @@ final class TestTable {
   }
 
   static PredicateProto bindPredicate(Predicate predicate) {
-    return predicate.bindToSchema(DEFINITION.getSchema()).toProto();
+    return PredicateCodec.encodePredicate(predicate.bindToSchema(DEFINITION.getSchema()));
   }
 
   static List<DataFile> scanFiles(TableEngine reader, long version) {

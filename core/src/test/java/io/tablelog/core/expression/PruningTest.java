@@ -54,7 +54,9 @@ class PruningTest {
       List<Map<String, Object>> rows = generateRows();
       DataFile file = describeRows(rows);
       Predicate predicate = generatePredicate(3);
-      BoundPredicate bound = BoundPredicate.fromProto(predicate.bindToSchema(SCHEMA).toProto());
+      BoundPredicate bound =
+          PredicateCodec.decodePredicate(
+              PredicateCodec.encodePredicate(predicate.bindToSchema(SCHEMA)));
       assertThat(bound).isEqualTo(predicate.bindToSchema(SCHEMA));
       long matchCount = rows.stream().filter(row -> evaluateRow(predicate, row) == 1).count();
       if (!bound.mayMatch(file)) {

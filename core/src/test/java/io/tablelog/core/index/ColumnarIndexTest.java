@@ -90,7 +90,7 @@ class ColumnarIndexTest {
     for (int checkpoint = 0; checkpoint < 60; checkpoint++) {
       List<DataFile> added = createFiles(500);
       List<DataFile> removed = live.subList(0, added.size());
-      commitAndCheckpoint(added, StatisticsSelection.NONE.projectFiles(removed));
+      commitAndCheckpoint(added, FileList.projectFiles(StatisticsSelection.NONE, removed));
       removed.clear();
       live.addAll(added);
     }

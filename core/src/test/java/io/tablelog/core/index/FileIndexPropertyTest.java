@@ -93,7 +93,7 @@ class FileIndexPropertyTest {
     List<DataFile> removed =
         candidates.subList(0, Math.min(candidates.size(), random.nextInt(maxCount)));
     FileSet addedSet = fixture.stageFiles(added);
-    FileList removals = drawSelection().projectFiles(removed);
+    FileList removals = FileList.projectFiles(drawSelection(), removed);
     FileSet removedSet =
         random.nextBoolean() ? fixture.stageFiles(removals) : FileSets.createInline(removals);
     assertThat(
@@ -221,7 +221,7 @@ class FileIndexPropertyTest {
         .forEach(file -> files.add(file.toBuilder().setByteCount(5000).build()));
     Collections.shuffle(files, random);
     List<DataFile> sample = files.subList(0, random.nextInt(files.size()));
-    assertThat(indexes.get(0).findMissing(drawSelection().projectFiles(sample)).join())
+    assertThat(indexes.get(0).findMissing(FileList.projectFiles(drawSelection(), sample)).join())
         .isEqualTo(sample.stream().filter(file -> !liveFiles.contains(file)).sorted().toList());
   }
 }

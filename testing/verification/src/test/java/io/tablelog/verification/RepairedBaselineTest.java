@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import io.tablelog.core.checkpoint.Baselines;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.log.LogHint;
@@ -105,7 +106,9 @@ class RepairedBaselineTest extends ScenarioTest {
 
   private List<DataFile> scanFiles(Cluster.Client reader, long version) {
     ReadRequest scan =
-        createRead(version).setPredicate(BoundPredicate.ALWAYS_TRUE.toProto()).build();
+        createRead(version)
+            .setPredicate(PredicateCodec.encodePredicate(BoundPredicate.ALWAYS_TRUE))
+            .build();
     return FileList.fromBytes(loop.awaitResult(reader.service().readSnapshot(scan)).getFiles());
   }
 

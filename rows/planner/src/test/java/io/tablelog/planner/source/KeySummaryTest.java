@@ -3,6 +3,7 @@ package io.tablelog.planner.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
@@ -43,7 +44,8 @@ class KeySummaryTest {
       assertThat(values)
           .allMatch(
               value -> predicate.mayMatch(id -> new ColumnStatistics(id, 0, 0, value, value), 1));
-      assertThat(predicate.toProto().getSerializedSize()).isLessThan(64 << 10);
+      assertThat(PredicateCodec.encodePredicate(predicate).getSerializedSize())
+          .isLessThan(64 << 10);
     }
   }
 }

@@ -3,6 +3,7 @@ package io.tablelog.iceberg.plan;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.RetiredNameProto;
 import io.tablelog.core.format.TableHeader;
@@ -179,9 +180,9 @@ public final class ScanPlanner {
     request
         .setResumeToken(scan.getResumeToken())
         .setPredicate(
-            FilterConverter.convertFilter(filter, columns)
-                .bindToSchema(layout.getDefinition().getSchema())
-                .toProto());
+            PredicateCodec.encodePredicate(
+                FilterConverter.convertFilter(filter, columns)
+                    .bindToSchema(layout.getDefinition().getSchema())));
     return new BoundScan(
         engine,
         request.build(),
