@@ -83,7 +83,7 @@ public final class PartitionSplitter {
 
   private static boolean haveEqualResults(
       PartitionField field, ScalarVector source, int row, int otherRow) {
-    return field.transformsLongs() && source instanceof LongVector longs
+    return (field.transformsLongs() && source instanceof LongVector longs)
         ? field.applyTransform(longs.getLong(row)) == field.applyTransform(longs.getLong(otherRow))
         : field
             .applyTransform(source.getValue(row))
