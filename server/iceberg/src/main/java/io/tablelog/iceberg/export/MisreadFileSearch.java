@@ -1,7 +1,7 @@
 package io.tablelog.iceberg.export;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.math.LongMath;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.MisreadFile;
@@ -45,7 +45,7 @@ public final class MisreadFileSearch {
 
   private final FileStores stores;
   private final Cache<CacheKey, MisreadFile> results =
-      CacheBuilder.newBuilder().maximumSize(MAX_CACHED_FILE_COUNT).build();
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_FILE_COUNT).build();
 
   public MisreadFileSearch(FileStores stores) {
     this.stores = stores;
