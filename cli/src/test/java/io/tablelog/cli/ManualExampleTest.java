@@ -38,6 +38,17 @@ class ManualExampleTest {
   }
 
   @Test
+  void runsShellExamplesOfPartitioningGuide(@TempDir Path directory) throws Exception {
+    assertThat(
+            runScript(
+                "export TABLELOG_WAREHOUSE=$PWD/warehouse\n"
+                    + Examples.readScript("docs/partitioning.md"),
+                directory))
+        .contains("day(seen)=2024-03-09, bucket(16, id)=4", "hour(seen)=2024-03-11-08")
+        .doesNotContain("2024-03-10");
+  }
+
+  @Test
   void runsTableExampleOfReadme(@TempDir Path directory) throws Exception {
     String example =
         Examples.readBlocks("README.md", "sh")

@@ -14,6 +14,7 @@ import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
@@ -593,6 +594,66 @@ final class IcebergCatalogTest extends ServerFixture {
     try (Append append = table.beginAppend()) {
       addFiles(append, tag, fileCount);
       append.commitWithoutBatchId();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"client", "server"})
+  void plansEachFileByItsOwnSpecification(String planningMode) throws IOException {
+    org.apache.iceberg.catalog.Catalog reader = openReader(server, planningMode);
+    List<String> partitionings =
+        List.of("tag", "tag, bucket(4, id)", "", "truncate(2, id), tag", "bucket(4, id)");
+    List<String> expectedLocations = new ArrayList<>();
+    for (String terms : partitionings) {
+      table.alterTable(SchemaChange.setPartitioning(terms));
+      try (Transaction transaction = table.beginTransaction()) {
+        // These ids differ in their buckets and in their truncations.
+        for (long id : List.of(1L, 3L)) {
+          DataFile file =
+              DataFile.builder()
+                  .setPath(transaction.getFileAllocator().allocatePath())
+                  .setByteCount(100)
+                  .setRowCount(100)
+                  .setPartition(
+                      Partition.computePartition(
+                          transaction.getDefinition(),
+                          column -> column.id() == 1 ? Value.ofLong(id) : Value.ofString("a")))
+                  .build();
+          transaction.addFile(file);
+          if (id == 1 || !terms.contains("id")) {
+            expectedLocations.add(table.getPhysicalLocation(file));
+          }
+        }
+        transaction.commitWithoutBatchId();
+      }
+      deleteOneRowOfEachFile("a");
+      org.apache.iceberg.Table loaded = reader.loadTable(IDENTIFIER);
+      assertThat(loaded.spec().specId()).isEqualTo(partitionings.indexOf(terms));
+      assertThat(planLocations(loaded.newScan().filter(Expressions.equal("id", 1L))))
+          .containsExactlyInAnyOrderElementsOf(expectedLocations);
+      assertThat(planLiveRowCounts(loaded).values().stream().mapToLong(Long::longValue).sum())
+          .isEqualTo(table.getSnapshot().getRowCount());
+    }
+  }
+
+  @Test
+  void exportsAppendsOfTwoSpecificationsBetweenLoads() throws IOException {
+    org.apache.iceberg.catalog.Catalog reader = openReader(server, "client");
+    table.alterTable(SchemaChange.setPartitioning(""));
+    for (int round = 0; round < 3; round++) {
+      appendFiles("a", 2);
+      try (TableWrite write = table.beginAppend()) {
+        write.addFile(
+            describeFile(write.getFileAllocator().allocatePath()).toBuilder()
+                .setPartition(Partition.EMPTY)
+                .build());
+        write.commitWithoutBatchId();
+      }
+      assertThat(planLocations(reader.loadTable(IDENTIFIER).newScan())).isEqualTo(listLocations());
+      assertThat(
+              planLocations(
+                  reader.loadTable(IDENTIFIER).newScan().filter(Expressions.equal("tag", "b"))))
+          .hasSize(round + 1);
     }
   }
 

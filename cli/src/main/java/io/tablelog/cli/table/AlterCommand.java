@@ -7,6 +7,7 @@ import static io.tablelog.cli.table.QuotedNames.unquoteName;
 import io.tablelog.client.Committed;
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Type;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +22,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "alter",
     description =
-        "Change a table's schema or properties. All changes apply in order, as one commit.",
+        "Change a table's schema, partitioning or properties. All changes apply in order, as one commit.",
     footer = {
       "  tablelog alter tags --add-column \"score int\" --rename-column seen=seen_at",
       "  tablelog alter tags --widen-column \"score bigint\" --drop-column address.zip"
@@ -75,8 +76,18 @@ public final class AlterCommand extends TableCommand {
         description = "Remove a table property.")
     private @Nullable String removedProperty;
 
+    @Option(
+        names = "--partition-by",
+        order = 8,
+        paramLabel = "TERMS",
+        description =
+            "Partition new files by these columns or transforms, such as 'day(seen), bucket(16, id)', or by nothing if empty.")
+    private @Nullable String partitionTerms;
+
     SchemaChange parseChange() {
-      if (addedColumn != null) {
+      if (partitionTerms != null) {
+        return SchemaChange.setPartitioning(partitionTerms);
+      } else if (addedColumn != null) {
         return parsePair(
             addedColumn, ' ', (path, type) -> SchemaChange.addColumn(path, Type.parseText(type)));
       } else if (droppedColumn != null) {
@@ -134,9 +145,14 @@ public final class AlterCommand extends TableCommand {
   @Override
   void runWithTable(Table table) {
     Committed commit = table.alterTable(listChanges().toArray(SchemaChange[]::new));
+    TableDefinition definition = table.getSnapshotAt(commit.version()).getDefinition();
+    boolean setsPartitioning =
+        alterations.stream().anyMatch(alteration -> alteration.partitionTerms != null);
     printCommit(
         commit,
         commit,
-        "the schema is " + table.getSnapshotAt(commit.version()).getDefinition().getSchema());
+        setsPartitioning
+            ? "the table is " + definition
+            : "the schema is " + definition.getSchema());
   }
 }

@@ -4,6 +4,7 @@ import io.tablelog.cli.framework.CatalogCommand;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableExistsException;
+import io.tablelog.core.schema.PartitionSpec;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
 import java.util.ArrayList;
@@ -38,10 +39,10 @@ public final class CreateCommand extends CatalogCommand {
 
   @Option(
       names = "--partition-by",
-      split = ",",
-      paramLabel = "COLUMN",
-      description = "Partition columns.")
-  private List<String> partitionColumns = new ArrayList<>();
+      paramLabel = "TERMS",
+      description =
+          "Comma-separated columns or transforms: year(C), month(C), day(C), hour(C), bucket(N, C), truncate(W, C).")
+  private List<String> partitionTerms = new ArrayList<>();
 
   @Option(
       names = "--property",
@@ -60,7 +61,11 @@ public final class CreateCommand extends CatalogCommand {
   protected void runWithCatalog(Catalog catalog) {
     TableDefinition definition =
         TableDefinition.createDefinition(
-                Schema.parseText(schemaText), partitionColumns.stream().map(String::strip).toList())
+                Schema.parseText(schemaText),
+                partitionTerms.stream()
+                    .map(PartitionSpec::splitTerms)
+                    .flatMap(List::stream)
+                    .toList())
             .withProperties(properties);
     if (!keyOptions.getColumns().isEmpty()) {
       definition =

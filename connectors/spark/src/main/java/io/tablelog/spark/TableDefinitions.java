@@ -8,6 +8,7 @@ import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Type;
 import io.tablelog.spark.convert.SparkSchemas;
+import io.tablelog.spark.partition.SparkTransforms;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +18,6 @@ import org.apache.spark.sql.connector.catalog.Column;
 import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.connector.catalog.TableChange;
 import org.apache.spark.sql.connector.catalog.TableInfo;
-import org.apache.spark.sql.connector.expressions.Transform;
 import org.apache.spark.sql.types.ByteType;
 import org.apache.spark.sql.types.CharType;
 import org.apache.spark.sql.types.DataType;
@@ -60,15 +60,9 @@ final class TableDefinitions {
         properties.put(COMMENT_PREFIX + schema.getField(column.name()).id(), column.comment());
       }
     }
-    List<String> partitionColumns = new ArrayList<>();
-    for (Transform transform : info.partitions()) {
-      checkArgument(
-          transform.name().equals("identity") && transform.references()[0].fieldNames().length == 1,
-          "Cannot partition by %s; only top-level columns are supported",
-          transform.describe());
-      partitionColumns.add(transform.references()[0].fieldNames()[0]);
-    }
-    return TableDefinition.createDefinition(schema, partitionColumns).withProperties(properties);
+    List<String> partitionTerms =
+        Arrays.stream(info.partitions()).map(SparkTransforms::toTerm).toList();
+    return TableDefinition.createDefinition(schema, partitionTerms).withProperties(properties);
   }
 
   /**

@@ -7,6 +7,7 @@ import io.tablelog.client.TableExistsException;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.spark.extension.RefuseCaching;
+import io.tablelog.spark.partition.TransformFunctions;
 import io.tablelog.spark.procedure.Procedures;
 import io.tablelog.spark.session.CachedTables;
 import io.tablelog.spark.session.ConnectorRules;
@@ -50,7 +51,11 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
  * in "system".
  */
 public final class TablelogCatalog
-    implements StagingTableCatalog, SupportsNamespaces, ProcedureCatalog, WarehouseCatalog {
+    implements StagingTableCatalog,
+        SupportsNamespaces,
+        ProcedureCatalog,
+        TransformFunctions,
+        WarehouseCatalog {
   static final String NAMESPACE = "default";
   private static final String PROCEDURE_NAMESPACE = "system";
 

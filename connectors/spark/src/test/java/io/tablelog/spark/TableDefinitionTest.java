@@ -22,7 +22,7 @@ class TableDefinitionTest extends SparkFixture {
       quoteCharacter = '"',
       textBlock =
           """
-      t (id INT) PARTITIONED BY (bucket(4, id)) | Cannot partition by
+      t (id INT, n INT) PARTITIONED BY (bucket(4, id, n)) | Cannot partition by
       t (id INT) CLUSTER BY (id) | Cannot partition by
       t (v VARIANT) | does not support the type VARIANT
       t (s STRING COLLATE UTF8_LCASE) | does not support the type

@@ -40,10 +40,24 @@ public final class FormatRules {
   private static final Set<ChangeCase> VERSION_1_CHANGES =
       EnumSet.of(ChangeCase.DATA, ChangeCase.CREATE, ChangeCase.ALTER, ChangeCase.DROP);
 
+  private static final List<FormatFeature> PARTITION_FEATURES =
+      List.of(FormatFeature.PARTITION_TRANSFORMS, FormatFeature.PARTITION_EVOLUTION);
+
   private FormatRules() {}
 
   /** Throws a {@link ServiceException} if the client would misread the files that it asks for. */
   public static void checkRead(ReadRequest request, TableFormat format) {
+    // Without these features, a client would take the definition for an unpartitioned one.
+    for (FormatFeature feature : PARTITION_FEATURES) {
+      if (feature.isEnabledIn(format)
+          && request.hasCapabilities()
+          && !request.getCapabilities().getFeaturesList().contains(feature.getStoredName())) {
+        throw new ServiceException(
+            ServiceException.Code.INVALID_REQUEST,
+            "Table %s has the feature %s, which this client lacks; upgrade Tablelog on the client"
+                .formatted(request.getTable(), feature.getStoredName()));
+      }
+    }
     if (request.hasPredicate()
         && request.hasCapabilities()
         && !TableFormats.canRead(request.getCapabilities(), format)) {

@@ -4,6 +4,8 @@ import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.schema.PartitionSpec;
+import io.tablelog.core.schema.PartitioningCodec;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,6 +15,8 @@ import java.util.List;
  */
 public enum FormatFeature {
   PRIMARY_KEYS("primary-keys", Scope.WRITER),
+  PARTITION_TRANSFORMS("partition-transforms", Scope.APPENDER),
+  PARTITION_EVOLUTION("partition-evolution", Scope.APPENDER),
   BATCH_GROUPS("batch-groups", Scope.READER);
 
   /** What a process cannot do without the feature. Each scope includes the earlier ones. */
@@ -45,6 +49,11 @@ public enum FormatFeature {
   private boolean isUsedBy(Entry entry, TableDefinitionProto definition) {
     return switch (this) {
       case PRIMARY_KEYS -> definition.hasPrimaryKey();
+      case PARTITION_TRANSFORMS ->
+          definition.getPartitionSpecsCount() > 0
+              && PartitioningCodec.decodePartitioning(definition).specs().stream()
+                  .anyMatch(PartitionSpec::hasTransforms);
+      case PARTITION_EVOLUTION -> definition.getPartitionSpecsCount() > 1;
       case BATCH_GROUPS -> entry.getMembersCount() > 0 || entry.hasPredecessor();
     };
   }

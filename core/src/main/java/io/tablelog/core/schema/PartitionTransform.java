@@ -3,7 +3,6 @@ package io.tablelog.core.schema;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Iterables;
 import java.util.List;
 
 /**
@@ -54,8 +53,10 @@ public enum PartitionTransform {
         "Unknown partition transform '%s'; expected year, month, day, hour, bucket or truncate",
         functionName);
     PartitionTransform resolved =
-        Iterables.find(
-            candidates, transform -> transform.acceptsType(source.type()), candidates.get(0));
+        candidates.stream()
+            .filter(transform -> transform.acceptsType(source.type()))
+            .findFirst()
+            .orElse(candidates.get(0));
     resolved.checkSource(source);
     return resolved;
   }

@@ -32,6 +32,14 @@ public sealed interface SchemaChange extends Serializable {
     return new MakeNullable(parsePath(path));
   }
 
+  /**
+   * Partitions new files by {@code terms}, such as {@code day(seen), bucket(16, id)}, or not at all
+   * if that is blank.
+   */
+  static SchemaChange setPartitioning(String terms) {
+    return new SetPartitioning(PartitionSpec.splitTerms(terms));
+  }
+
   static SchemaChange setProperty(String key, String value) {
     return new SetProperty(key, value);
   }
@@ -82,6 +90,9 @@ public sealed interface SchemaChange extends Serializable {
 
   /** Removes any primary key and sequence column, and keeps their columns. */
   record DropPrimaryKey() implements SchemaChange {}
+
+  /** Changes the partition specification of new files. Existing files keep theirs. */
+  record SetPartitioning(List<String> terms) implements SchemaChange {}
 
   /** Sets a table property, or removes it if {@code value} is null. */
   record SetProperty(String key, @Nullable String value) implements SchemaChange {}

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Lists;
 import io.tablelog.core.format.PropertyProto;
 import io.tablelog.core.format.RetiredNameProto;
 import io.tablelog.core.format.TableDefinitionProto;
@@ -64,21 +63,20 @@ public final class TableDefinition implements Serializable {
     return createDefinition(schema, List.of());
   }
 
-  public static TableDefinition createDefinition(Schema schema, List<String> partitionColumnNames) {
+  /**
+   * Each of {@code partitionTerms} is a column's name, or a transform such as {@code day(seen)} or
+   * {@code bucket(16, id)}.
+   */
+  public static TableDefinition createDefinition(Schema schema, List<String> partitionTerms) {
     PortableNames.checkSchema(schema);
-    Partitioning partitioning =
-        Partitioning.of(
-            new PartitionSpec(
-                Lists.transform(
-                    partitionColumnNames,
-                    name -> PartitionField.ofIdentity(schema.getField(name).id()))));
+    Partitioning partitioning = Partitioning.of(PartitionSpec.parseTerms(schema, partitionTerms));
     return new TableDefinition(
         schema, partitioning, schema.getFieldsById().lastKey(), Map.of(), List.of(), null);
   }
 
   /** Creates a definition from the text that {@link Schema#parseText} accepts. */
-  public static TableDefinition parseText(String schemaText, String... partitionColumnNames) {
-    return createDefinition(Schema.parseText(schemaText), List.of(partitionColumnNames));
+  public static TableDefinition parseText(String schemaText, String... partitionTerms) {
+    return createDefinition(Schema.parseText(schemaText), List.of(partitionTerms));
   }
 
   public Schema getSchema() {
@@ -242,6 +240,9 @@ public final class TableDefinition implements Serializable {
       return new TableDefinition(
           schema, partitioning, lastFieldId, updated, retiredNames, primaryKey);
     }
+    if (change instanceof SchemaChange.SetPartitioning next) {
+      return withPartitionSpec(PartitionSpec.parseTerms(schema, next.terms()));
+    }
     if (change instanceof SchemaChange.SetPrimaryKey key) {
       Schema unkeyed = dropPrimaryKey().schema;
       PrimaryKey resolved = PrimaryKey.resolveNames(unkeyed, key.columns(), key.sequenceColumn());
@@ -283,7 +284,9 @@ public final class TableDefinition implements Serializable {
    * @throws IllegalArgumentException if no sequence of changes leads from {@code previous} to this
    */
   public void checkEvolutionFrom(TableDefinition previous) {
-    checkArgument(partitioning.equals(previous.partitioning), "The partitioning cannot change");
+    checkArgument(
+        Collections.indexOfSubList(partitioning.specs(), previous.partitioning.specs()) == 0,
+        "The partitioning cannot change without keeping its earlier specifications");
     checkArgument(lastFieldId >= previous.lastFieldId, "lastFieldId cannot decrease");
     checkArgument(
         Collections.indexOfSubList(retiredNames, previous.retiredNames) == 0,

@@ -9,6 +9,7 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Listings;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PartitionField;
+import io.tablelog.core.schema.PartitionSpec;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.importing.FileInspector;
 import io.tablelog.parquet.format.ParquetFooter;
@@ -75,22 +76,38 @@ record FileRecovery(
 
   private Optional<DataFile> describeOwnFile(DataFile redacted, ParquetFooter footer) {
     List<TableDefinition> definitions = replay.listDefinitions();
-    Partition partition = findPartition(redacted, footer, definitions.get(0)).orElse(null);
-    if (partition == null || footer.getRowCount() != redacted.getPhysicalRowCount()) {
+    if (footer.getRowCount() != redacted.getPhysicalRowCount()) {
       return Optional.empty();
     }
-    // Any definition may have selected the columns that have statistics.
-    return definitions.stream()
-        .map(
-            definition ->
-                footer
-                    .describeFile(definition, redacted.hasFieldIds())
-                    .setPath(redacted.getPhysicalPath())
-                    .setPartition(partition)
-                    .build())
-        .filter(redacted::hasContentOf)
-        .findFirst()
-        .or(() -> Optional.of(FileRedaction.restorePartition(redacted, partition)));
+    for (TableDefinition definition : definitions) {
+      for (PartitionSpec spec : definition.getPartitioning().specs()) {
+        TableDefinition written = definition.withPartitionSpec(spec);
+        Optional<DataFile> confirmed =
+            findPartition(redacted, footer, written)
+                .map(
+                    partition ->
+                        footer
+                            .describeFile(written, redacted.hasFieldIds())
+                            .setPath(redacted.getPhysicalPath())
+                            .setPartition(partition)
+                            .build())
+                .filter(redacted::hasContentOf);
+        if (confirmed.isPresent()) {
+          return confirmed;
+        }
+      }
+    }
+    // Only the content hash shows a file's specification, and that a bound was not truncated.
+    boolean needsConfirmation =
+        definitions.stream()
+            .anyMatch(
+                definition ->
+                    definition.getPartitioning().hasEvolved()
+                        || definition.getPartitionSpec().hasTransforms());
+    return needsConfirmation
+        ? Optional.empty()
+        : findPartition(redacted, footer, definitions.get(0))
+            .map(partition -> FileRedaction.restorePartition(redacted, partition));
   }
 
   private static Optional<Partition> findPartition(
@@ -105,8 +122,9 @@ record FileRecovery(
               .map(column -> footer.computeStatistics(column, field.id()))
               .orElse(null);
       if (statistics == null
-          || !FileInspector.hasSingleValue(
-              statistics, statistics.lowerBound(), footer.getRowCount())) {
+          || (partitionField.isIdentity()
+              && !FileInspector.hasSingleValue(
+                  statistics, statistics.lowerBound(), footer.getRowCount()))) {
         return Optional.empty();
       }
       partition =

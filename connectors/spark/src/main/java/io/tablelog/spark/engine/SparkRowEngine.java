@@ -10,6 +10,7 @@ import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.planner.engine.Action;
 import io.tablelog.planner.engine.KeyHashes;
+import io.tablelog.planner.engine.PredicateFilter;
 import io.tablelog.planner.engine.RowEngine;
 import io.tablelog.planner.engine.SerializableSupplier;
 import io.tablelog.planner.engine.TargetCursor;
@@ -43,6 +44,7 @@ final class SparkRowEngine implements RowEngine {
   private final ImmutableList<Field> keyFields;
   private final @Nullable TargetFunction<UnsafeProjection> keyHash;
   private final EqualityFilter selectionFilter;
+  private final BoundPredicate partitionFilter;
   private final TargetFunction<BasePredicate> selection;
   private final TargetFunction<BasePredicate> joinCondition;
   private final ThreadLocalCopy<ClauseEvaluator> matched;
@@ -60,7 +62,13 @@ final class SparkRowEngine implements RowEngine {
     }
   }
 
-  SparkRowEngine(TableFiles table, RowChange change, JoinKeys keys, BoundPredicate selectable) {
+  SparkRowEngine(
+      TableFiles table,
+      RowChange change,
+      JoinKeys keys,
+      BoundPredicate selectable,
+      BoundPredicate partitionFilter) {
+    this.partitionFilter = partitionFilter;
     this.table = table;
     selectionFilter = EqualityFilter.of(selectable);
     keyFields = ImmutableList.copyOf(keys.listKeyFields());
@@ -138,8 +146,17 @@ final class SparkRowEngine implements RowEngine {
 
   @Override
   public RoaringBitmap selectRows(TargetFile file, RoaringBitmap positions) {
+    // A file of another partition specification may also hold rows of other partitions.
+    RoaringBitmap candidates =
+        partitionFilter.mustMatch(file.openedFile().file())
+            ? positions
+            : new PredicateFilter(table.definition().getSchema(), partitionFilter)
+                .selectRows(file, positions);
+    if (candidates.isEmpty()) {
+      return candidates;
+    }
     TargetRows rows =
-        new TargetRows(table, selection.columnNames, file, positions, selectionFilter);
+        new TargetRows(table, selection.columnNames, file, candidates, selectionFilter);
     RoaringBitmap selected = new RoaringBitmap();
     settings.runWithSettings(
         () -> {

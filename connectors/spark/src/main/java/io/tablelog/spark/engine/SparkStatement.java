@@ -35,11 +35,11 @@ public final class SparkStatement implements Statement {
     this(target, analyzedChange, Predicates.alwaysTrue(), otherReads, addedFiles);
   }
 
-  /** The change applies only to files that may match {@code fileFilter}. */
+  /** The change applies only to rows that match {@code partitionFilter}. */
   private SparkStatement(
       TableVersion target,
       RowChange analyzedChange,
-      Predicate fileFilter,
+      Predicate partitionFilter,
       ReadSet otherReads,
       List<DataFile> addedFiles) {
     RowChange change = ExpressionOptimizer.optimizeExpressions(analyzedChange);
@@ -52,22 +52,28 @@ public final class SparkStatement implements Statement {
     Predicate selectable = selected.convertConservatively(fileSchema);
     this.engine =
         new SparkRowEngine(
-            target.getFiles(), change, keys, selectable.bindToSchema(target.getSchema()));
+            target.getFiles(),
+            change,
+            keys,
+            selectable.bindToSchema(target.getSchema()),
+            partitionFilter.bindToSchema(target.getSchema()));
     this.source =
         change
             .source()
             .map(unused -> new SparkSource(change, keys, matchable, otherReads::planQuery));
     this.selection =
         new Selection(
-            Predicates.and(fileFilter, selectable),
-            selected.convertExactly(fileSchema).orElse(Predicates.alwaysFalse()),
+            Predicates.and(partitionFilter, selectable),
+            Predicates.and(
+                partitionFilter,
+                selected.convertExactly(fileSchema).orElse(Predicates.alwaysFalse())),
             change.notMatchedBySource().stream().allMatch(Clause::deletesRow));
     this.otherReads = otherReads;
     this.altersSchema = !target.pendingChanges().isEmpty();
     this.addedFiles = addedFiles;
   }
 
-  /** Returns a statement that replaces the files of the partitions that match {@code predicate}. */
+  /** Returns a statement that replaces the rows of the partitions that match {@code predicate}. */
   public static SparkStatement ofPartitionOverwrite(
       TableVersion target, Predicate predicate, ReadSet otherReads, List<DataFile> addedFiles) {
     RowChange deleteAll =

@@ -7,6 +7,7 @@ import static io.tablelog.spark.procedure.SqlProcedure.requireText;
 import com.google.common.collect.ObjectArrays;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.compaction.CompactionOptions;
@@ -48,6 +49,11 @@ public final class Procedures {
                       allowValue("max_rounds", DataTypes.IntegerType)),
                   allowValue("read_version", DataTypes.StringType)),
               Procedures::mergeRows),
+          new SqlProcedure(
+              "set_partitioning",
+              "Changes the partitioning of new files, and rewrites none.",
+              new ProcedureParameter[] {requireText("table"), requireText("partition_by")},
+              Procedures::setPartitioning),
           new SqlProcedure(
               "current_version",
               "Returns the version of the table's head.",
@@ -117,6 +123,13 @@ public final class Procedures {
                     () -> Upserts.createCommand(head, source, arguments.getNames("key")),
                     policy,
                     arguments.toOptions())));
+  }
+
+  private static Result setPartitioning(Warehouse warehouse, Arguments arguments) {
+    SchemaChange change = SchemaChange.setPartitioning(arguments.getText("partition_by"));
+    return new Result(
+        "version BIGINT",
+        warehouse.loadHead(arguments.getText("table")).table().alterTable(change).version());
   }
 
   private static Result readCurrentVersion(Warehouse warehouse, Arguments arguments) {

@@ -193,7 +193,7 @@ public final class AppendStream implements MicroBatchStream, SupportsTriggerAvai
   public InputPartition[] planInputPartitions(Offset start, Offset end) {
     List<DataFile> files =
         callInterruptibly(() -> listFiles((StreamOffset) start, (StreamOffset) end));
-    return FileTask.planTasks(files, createFileReaderFactory().readsFiles());
+    return FileTask.planTasks(files, createFileReaderFactory()::readsFile);
   }
 
   private List<DataFile> listFiles(StreamOffset start, StreamOffset end) {

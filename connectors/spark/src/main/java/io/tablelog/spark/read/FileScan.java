@@ -101,7 +101,7 @@ public abstract class FileScan
   }
 
   InputPartition[] planTasks(List<DataFile> selectedFiles) {
-    return FileTask.planTasks(selectedFiles, createFactory().readsFiles());
+    return FileTask.planTasks(selectedFiles, createFactory()::readsFile);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.io.Serializable;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.execution.datasources.FilePartition;
@@ -50,7 +51,7 @@ public record FileTask(List<Split> splits) implements InputPartition {
   }
 
   /** Splits and packs files by the session's {@code spark.sql.files.*} settings. */
-  static InputPartition[] planTasks(List<DataFile> files, boolean splittable) {
+  static InputPartition[] planTasks(List<DataFile> files, Predicate<DataFile> splittable) {
     SparkSession session = SparkSession.active();
     long openCost = session.sessionState().conf().filesOpenCostInBytes();
     long totalCost = files.stream().mapToLong(file -> file.getByteCount() + openCost).sum();
@@ -70,7 +71,7 @@ public record FileTask(List<Split> splits) implements InputPartition {
         double earliestCut = fileStart + (offset + MIN_SPLIT_BYTES) * costPerByte;
         double cut = Math.ceil(earliestCut / taskCost) * taskCost;
         end = (long) ((cut - fileStart) / costPerByte);
-        if (!splittable || end > byteCount - MIN_SPLIT_BYTES) {
+        if (!splittable.test(file) || end > byteCount - MIN_SPLIT_BYTES) {
           end = byteCount;
         }
         double midpoint = fileStart + (offset + end) * costPerByte / 2;

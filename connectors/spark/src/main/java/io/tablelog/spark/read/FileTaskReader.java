@@ -49,7 +49,9 @@ final class FileTaskReader implements PartitionReader<ColumnarBatch> {
     this.vectors =
         new DeletionVectorReader(factory.table().getObjectStore())
             .readVectors(
-                factory.readsFiles() ? Lists.transform(splits, FileTask.Split::file) : List.of());
+                splits.stream().map(FileTask.Split::file).anyMatch(factory::readsFile)
+                    ? Lists.transform(splits, FileTask.Split::file)
+                    : List.of());
   }
 
   @Override
@@ -67,10 +69,10 @@ final class FileTaskReader implements PartitionReader<ColumnarBatch> {
   private void openNextSplit() {
     FileTask.Split split = splits.get(splitIndex);
     InputFileBlockHolder.set(getLocation(split.file()), split.offset(), split.length());
-    if (factory.readsFiles()) {
+    if (factory.readsFile(split.file())) {
       SelectionRecordReader reader =
           Transfers.awaitResult(nextReader == null ? startReader(splitIndex) : nextReader);
-      nextReader = splitIndex + 1 < splits.size() ? startReader(splitIndex + 1) : null;
+      nextReader = readsSplit(splitIndex + 1) ? startReader(splitIndex + 1) : null;
       batches =
           new SplitBatches.Decoded(
               factory, split.file(), reader, Transfers.awaitResult(vectors).get(splitIndex));
@@ -82,7 +84,7 @@ final class FileTaskReader implements PartitionReader<ColumnarBatch> {
 
   /** Opens a split and loads its first batch. Calls are in the order of {@code index}. */
   private CompletableFuture<SelectionRecordReader> startReader(int index) {
-    while (streams.size() < PREFETCHED_FILE_COUNT && index + streams.size() < splits.size()) {
+    while (streams.size() < PREFETCHED_FILE_COUNT && readsSplit(index + streams.size())) {
       DataFile file = splits.get(index + streams.size()).file();
       streams.add(
           new RangeInputStream(
@@ -96,7 +98,11 @@ final class FileTaskReader implements PartitionReader<ColumnarBatch> {
           try {
             SelectionRecordReader opened =
                 VectorizedFileReader.openReader(
-                    factory.request(), split.file(), stream, split.offset(), split.length());
+                    factory.createRequest(split.file()),
+                    split.file(),
+                    stream,
+                    split.offset(),
+                    split.length());
             opened.nextKeyValue();
             return opened;
           } catch (IOException | InterruptedException | RuntimeException e) {
@@ -104,6 +110,10 @@ final class FileTaskReader implements PartitionReader<ColumnarBatch> {
           }
         },
         PREFETCH_THREADS);
+  }
+
+  private boolean readsSplit(int index) {
+    return index < splits.size() && factory.readsFile(splits.get(index).file());
   }
 
   private String getLocation(DataFile file) {

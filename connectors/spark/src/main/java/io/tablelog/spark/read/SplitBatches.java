@@ -1,7 +1,5 @@
 package io.tablelog.spark.read;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
@@ -19,6 +17,7 @@ import org.apache.spark.sql.execution.vectorized.ColumnVectorUtils;
 import org.apache.spark.sql.execution.vectorized.ConstantColumnVector;
 import org.apache.spark.sql.execution.vectorized.OnHeapColumnVector;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.vectorized.ColumnVector;
 import org.apache.spark.sql.vectorized.ColumnarBatch;
 import org.apache.spark.unsafe.types.UTF8String;
@@ -86,16 +85,23 @@ interface SplitBatches extends Closeable {
               scan.readsPositions());
       this.firstRowId = file.getAttributes().firstRowId();
       this.hasLoadedBatch = reader.resultBatch().numRows() > 0;
-      this.batch = createBatch(scan, (name, column) -> createVector(scan, file, name, column));
+      StructType storedColumns = scan.createRequest(file).columns();
+      this.batch =
+          createBatch(
+              scan, (name, column) -> createVector(scan, file, storedColumns, name, column));
     }
 
     private ColumnVector createVector(
-        FileReaderFactory scan, DataFile file, String requestedName, Field column) {
+        FileReaderFactory scan,
+        DataFile file,
+        StructType storedColumns,
+        String requestedName,
+        Field column) {
       if (HiddenColumn.POSITION.isField(column)) {
         return selector.getPositions();
       }
       // The field's name has another case if it was renamed after the query's analysis.
-      var storedIndex = scan.request().columns().getFieldIndex(requestedName);
+      var storedIndex = storedColumns.getFieldIndex(requestedName);
       if (storedIndex.isEmpty()) {
         return createConstant(scan, file, column);
       }
@@ -155,11 +161,7 @@ interface SplitBatches extends Closeable {
 
   /** Returns the vector of a partition column, or of the file's location. */
   private static ColumnVector createConstant(FileReaderFactory scan, DataFile file, Field column) {
-    checkState(
-        HiddenColumn.FILE.isField(column) || file.getPartition().indexOf(column.id()) >= 0,
-        "File %s has expired, and its value of partition column %s is erased",
-        file.getPhysicalPath(),
-        column.name());
+
     Object value =
         HiddenColumn.FILE.isField(column)
             ? UTF8String.fromString(scan.table().getLocation(file.getPhysicalPath()))

@@ -1,13 +1,19 @@
 package io.tablelog.spark.write;
 
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.PartitionField;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.spark.convert.SparkSchemas;
+import io.tablelog.spark.partition.SparkTransforms;
 import io.tablelog.spark.session.TableFiles;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.spark.sql.connector.distributions.Distribution;
 import org.apache.spark.sql.connector.distributions.Distributions;
+import org.apache.spark.sql.connector.expressions.Expression;
 import org.apache.spark.sql.connector.expressions.Expressions;
 import org.apache.spark.sql.connector.expressions.FieldReference;
 import org.apache.spark.sql.connector.expressions.NamedReference;
@@ -18,22 +24,35 @@ import org.apache.spark.sql.connector.write.DataWriterFactory;
 import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
 import org.apache.spark.sql.connector.write.RequiresDistributionAndOrdering;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
+import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 
 /** A write whose input Spark groups and sorts by partition. */
 abstract class PartitionedWrite implements RequiresDistributionAndOrdering {
-  private final NamedReference[] partitionColumns;
+  private final List<Expression> partitionValues = new ArrayList<>();
+  private final List<NamedReference> identityColumns = new ArrayList<>();
 
   PartitionedWrite(TableDefinition definition, StructType input) {
-    this.partitionColumns =
-        definition.getPartitionSpec().listIdentityColumns(definition.getSchema()).stream()
-            .flatMap(
-                field ->
-                    Arrays.stream(input.fieldNames())
-                        .filter(field.name()::equalsIgnoreCase)
-                        .limit(1))
-            .map(FieldReference::column)
-            .toArray(NamedReference[]::new);
+    for (PartitionField field : definition.getPartitionSpec().fields()) {
+      Field source = definition.getSchema().getField(field.sourceId());
+      Arrays.stream(input.fields())
+          .filter(column -> column.name().equalsIgnoreCase(source.name()))
+          .findFirst()
+          .ifPresent(column -> addField(field, source, column));
+    }
+  }
+
+  /**
+   * A transform cannot group a {@code column} that only the task converts to the type of {@code
+   * source}.
+   */
+  private void addField(PartitionField field, Field source, StructField column) {
+    if (field.isIdentity()) {
+      identityColumns.add(FieldReference.column(column.name()));
+      partitionValues.add(FieldReference.column(column.name()));
+    } else if (column.dataType().equals(SparkSchemas.toSparkType(source.type()))) {
+      partitionValues.add(SparkTransforms.toTransform(field, column.name()));
+    }
   }
 
   /** Returns whether rows are shuffled by partition, which gives fewer files and adds a stage. */
@@ -41,8 +60,8 @@ abstract class PartitionedWrite implements RequiresDistributionAndOrdering {
 
   @Override
   public final Distribution requiredDistribution() {
-    return partitionColumns.length > 0 && shufflesRows()
-        ? Distributions.clustered(partitionColumns)
+    return !partitionValues.isEmpty() && shufflesRows()
+        ? Distributions.clustered(partitionValues.toArray(Expression[]::new))
         : Distributions.unspecified();
   }
 
@@ -51,10 +70,10 @@ abstract class PartitionedWrite implements RequiresDistributionAndOrdering {
     return false;
   }
 
-  /** With sorted input a task has one open file, however many partitions it writes. */
+  /** With sorted input a task has one open file, however many identity partitions it writes. */
   @Override
   public final SortOrder[] requiredOrdering() {
-    return Arrays.stream(partitionColumns)
+    return identityColumns.stream()
         .map(column -> Expressions.sort(column, SortDirection.ASCENDING))
         .toArray(SortOrder[]::new);
   }

@@ -2,6 +2,7 @@ package io.tablelog.spark.write;
 
 import com.google.common.primitives.Ints;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.Partitioning;
 import io.tablelog.parquet.write.TableWriter;
 import io.tablelog.spark.convert.InternalRows;
 import io.tablelog.spark.session.TableFiles;
@@ -13,7 +14,7 @@ import org.apache.spark.sql.connector.write.WriterCommitMessage;
 import org.jspecify.annotations.Nullable;
 import scala.jdk.javaapi.CollectionConverters;
 
-/** Writes the rows of one task attempt, which are sorted by partition, to paths of its own. */
+/** Writes the rows of one task attempt to paths of its own. */
 public final class TaskWriter implements DataWriter<InternalRow> {
 
   private final @Nullable UnsafeProjection conversion;
@@ -28,6 +29,10 @@ public final class TaskWriter implements DataWriter<InternalRow> {
             ? null
             : UnsafeProjection.create(CollectionConverters.asScala(factory.conversion()).toSeq());
     FileLimits limits = factory.limits();
+    // Spark sorts only by identity columns, and a stream by those of the specification at its
+    // start.
+    Partitioning partitioning = factory.table().definition().getPartitioning();
+    boolean isSorted = !partitioning.hasEvolved() && !partitioning.getCurrentSpec().hasTransforms();
     files =
         new TableWriter(
             factory.table().definition(),
@@ -39,7 +44,11 @@ public final class TaskWriter implements DataWriter<InternalRow> {
                     limits.maxRowCount() > 0
                         ? Ints.saturatedCast(limits.maxRowCount())
                         : Integer.MAX_VALUE)
-                .withMaxOpenFileCount(1));
+                .withMaxOpenFileCount(
+                    isSorted ? 1 : TableFiles.getWriterOptions().maxOpenFileCount()));
+    if (!isSorted) {
+      files.shareMemoryLimit();
+    }
   }
 
   @Override

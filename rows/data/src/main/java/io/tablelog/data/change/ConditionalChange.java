@@ -26,6 +26,7 @@ import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.format.RowLineage;
 import io.tablelog.parquet.read.DataFileReader;
 import io.tablelog.planner.engine.Action;
+import io.tablelog.planner.engine.PredicateFilter;
 import io.tablelog.planner.engine.RowEngine;
 import io.tablelog.planner.engine.Selection;
 import io.tablelog.planner.engine.Source;

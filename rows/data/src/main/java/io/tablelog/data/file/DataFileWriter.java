@@ -8,21 +8,29 @@ import io.tablelog.client.Table;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.PartitionSpec;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
 import io.tablelog.data.engine.Scalars;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
+import io.tablelog.data.input.WriteLimits;
 import io.tablelog.jobs.ProgressListener;
+import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.format.FileRules;
 import io.tablelog.parquet.format.PageChecksums;
 import io.tablelog.parquet.format.WriterProfile;
+import io.tablelog.parquet.read.DataFileReader;
+import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
+import io.tablelog.parquet.write.TableWriter;
 import io.tablelog.parquet.write.WriterOptions;
+import io.tablelog.storage.LocalObjectStore;
 import io.tablelog.storage.ObjectStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,7 +77,9 @@ public final class DataFileWriter {
               .stream()
               .filter(file -> file.rowCount() > 0)
               .toList();
-      return uploadFiles(written);
+      return definition.getPartitionSpec().hasTransforms()
+          ? splitFiles(written, directory)
+          : uploadFiles(written);
     } finally {
       ScratchDirectory.deleteDirectory(directory);
     }
@@ -80,7 +90,11 @@ public final class DataFileWriter {
     List<String> columns =
         new ArrayList<>(List.of(Sql.joinNames(definition.getSchema().getFields())));
     List<String> keys = new ArrayList<>();
-    for (Field field : definition.getPartitionSpec().listIdentityColumns(definition.getSchema())) {
+    PartitionSpec spec =
+        definition.getPartitionSpec().hasTransforms()
+            ? PartitionSpec.UNPARTITIONED
+            : definition.getPartitionSpec();
+    for (Field field : spec.listIdentityColumns(definition.getSchema())) {
       columns.add(
           Scalars.exportExpression(quoteName(field.name()), field.type())
               + " AS "
@@ -119,6 +133,39 @@ public final class DataFileWriter {
                         + formatFieldIds(field.type().getChildren())
                         + "}"
                     : Integer.toString(field.id())));
+  }
+
+  /** DuckDB lacks Iceberg's transforms, so {@link TableWriter} partitions its converted rows. */
+  private List<DataFile> splitFiles(List<WrittenFile> written, Path directory) {
+    List<DataFile> inputs =
+        written.stream()
+            .map(
+                local ->
+                    FileRules.checkWrittenFile(local.path())
+                        .describeFile(definition)
+                        .setPath(directory.relativize(local.path()).toString())
+                        .build())
+            .toList();
+    try (ObjectStore localStore = new LocalObjectStore(directory);
+        TableWriter writer =
+            new TableWriter(
+                definition,
+                store,
+                allocator::allocatePath,
+                session.getDatabase().getWriterOptions())) {
+      writer.shareMemoryLimit();
+      Iterator<DataFileReader> readers =
+          new TableReader(definition, localStore, session.getDatabase().getFileStores())
+              .openFiles(inputs, writer.getColumns());
+      while (readers.hasNext()) {
+        DataFileReader reader = readers.next();
+        for (RowBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
+          writer.writeBatch(batch);
+          WriteLimits.checkPartitionCount(definition, writer.getPartitionCount());
+        }
+      }
+      return writer.finishFiles();
+    }
   }
 
   private List<DataFile> uploadFiles(List<WrittenFile> written) {

@@ -110,6 +110,11 @@ public final class ImportJob extends TableJob {
 
   private JobResult importFiles(ImportSource source, BatchId batch) {
     TableDefinition definition = table.getSnapshot().getDefinition();
+    checkArgument(
+        !definition.getPartitioning().hasEvolved()
+            && !definition.getPartitionSpec().hasTransforms(),
+        "Cannot import into table %s, whose partitioning has a transform or has changed; append the files instead",
+        table.getName());
     ImportPlan plan = ImportPlan.createPlan(inspector.inspectFiles(source, definition), mode);
     // The property precedes the files, so that no version has them without it.
     if (plan.needsServerPlanning()

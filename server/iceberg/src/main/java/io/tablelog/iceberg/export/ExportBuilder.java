@@ -124,6 +124,17 @@ final class ExportBuilder {
           .loadFiles(entry.getData().getAdded())
           .forEach(file -> recentFiles.add(statistics.projectFile(file)));
     }
+    // The recent files share one manifest, and so one partition specification.
+    if (layout.getSpecs().size() > 1
+        && recentFiles.stream().mapToInt(file -> layout.getSpec(file).specId()).distinct().count()
+            > 1) {
+      if (previous.segments().isEmpty()) {
+        return exportAll();
+      }
+      recentFiles.stream()
+          .filter(file -> !file.hasPartitionSpec(layout.getDefinition().getPartitionSpec()))
+          .forEach(file -> changedIndexes.set(previous.findSegment(file)));
+    }
     recentFiles.removeIf(
         file -> !changedIndexes.isEmpty() && changedIndexes.get(previous.findSegment(file)));
     List<ExportSegment> segments =

@@ -1,4 +1,4 @@
-package io.tablelog.data.change;
+package io.tablelog.planner.engine;
 
 import com.google.common.collect.Iterables;
 import io.tablelog.core.expression.BoundPredicate;
@@ -13,7 +13,6 @@ import io.tablelog.parquet.batch.LongVector;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.batch.ScalarVector;
 import io.tablelog.parquet.read.DataFileReader;
-import io.tablelog.planner.engine.TargetFile;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -22,7 +21,7 @@ import org.roaringbitmap.RoaringBitmap;
 /**
  * Evaluates a predicate on the rows of a file. It reads only the pages of the predicate's columns.
  */
-final class PredicateFilter {
+public final class PredicateFilter {
   private final List<Field> columns;
   private final BatchFilter filter;
 
@@ -34,13 +33,13 @@ final class PredicateFilter {
     boolean acceptsValue(ColumnVector values, int row);
   }
 
-  PredicateFilter(Schema schema, BoundPredicate predicate) {
+  public PredicateFilter(Schema schema, BoundPredicate predicate) {
     columns = predicate.getFieldIds().stream().map(schema::getField).toList();
     filter = compilePredicate(predicate);
   }
 
   /** Returns those of {@code positions} whose rows match. Thread-safe. */
-  RoaringBitmap selectRows(TargetFile file, RoaringBitmap positions) {
+  public RoaringBitmap selectRows(TargetFile file, RoaringBitmap positions) {
     RoaringBitmap selected = new RoaringBitmap();
     DataFileReader reader = file.openRows(columns, positions);
     for (RowBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
