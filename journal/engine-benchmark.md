@@ -66,3 +66,15 @@ Clients logged five times that a server was silent for 199 ms, with no fault inj
 
 The file count, sampled each minute from the third on, stayed between 656 and 1,190, and was 669 at the end. Its peaks come every five minutes, as the large merges do.
 A delete takes 13 s here, against 5.6 s on one machine. It reads every file's key column through the tunnels; we did not profile that.
+
+## The whole job in one command
+
+A run was `valid` with over a fifth of its plans failed, because the rule exempted dashboards. Now every declared call must succeed. The same review found three places where the benchmark measured itself:
+a Spark stream's `addBatch` hid the batches that queued behind a slow one, a Java writer generated its rows inside the timed call, and all plans came from one process and went to one server.
+
+- **Answers.** The final rows check only the last upsert of a key, and skewed keys are overwritten thousands of times. So the model keeps running sums of the hot day, and each query's answer must equal those of one version.
+  This needs no version number from the engine, so one check serves Spark, Trino and pyiceberg, and it also gives freshness.
+- **Requests of one query.** Counters by access key in the simulator would have been shorter, but an older archive brings its own simulator. A TCP proxy in front of each engine works with every release.
+- **Killed writers.** A worker used to send its samples at the end. It now sends each at once, so its successor knows which batches to rerun.
+- **The size of the model.** It keeps rows only for keys that a job can update or delete. At the large load, 96% of the appended keys are outside that range, and only enter the sums.
+- **Peers.** The published `delta-storage` 4.5.0 has the conditional log store, but no 4.5 build of the Spark connector was available, so the scenario stays on 4.4.1. `bench-peers` always gave Delta Kernel a conditional PUT.

@@ -3,8 +3,12 @@ package io.tablelog.enginebench;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tablelog.enginebench.check.Commit;
+import io.tablelog.enginebench.workload.Columns;
 import io.tablelog.enginebench.workload.Deployment;
+import io.tablelog.enginebench.workload.StreamLoad.UpsertApi;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -13,39 +17,50 @@ import java.util.Map;
 
 /** An unpacked release archive. The benchmark uses only its documented commands and jars. */
 record Archive(Path directory) {
-  /** Starts a simulated store with S3's latency, and two table servers. */
-  ClusterDescription startCluster(Path runDirectory) throws IOException, InterruptedException {
-    return new ClusterDescription(
-        runCommand(
-            Map.of(),
-            "cluster",
-            "up",
-            "--directory=" + runDirectory.resolve("cluster"),
-            "--storage-nodes=1",
-            "--table-servers=2",
-            "--profile=s3-standard"));
+  /** Returns the best way in which this release upserts. */
+  UpsertApi findUpsertApi() throws IOException {
+    try (DirectoryStream<Path> jars =
+        Files.newDirectoryStream(directory.resolve("lib"), "tablelog-sequencer-*.jar")) {
+      return jars.iterator().hasNext() ? UpsertApi.CHANGE_BATCH : UpsertApi.MERGE_ROWS;
+    }
   }
 
-  void stopCluster(Path runDirectory) throws IOException, InterruptedException {
-    runCommand(Map.of(), "cluster", "down", "--directory=" + runDirectory.resolve("cluster"));
+  void createKeyedTable(Deployment deployment, String name)
+      throws IOException, InterruptedException {
+    runCommand(
+        deployment.environment(),
+        "create",
+        name,
+        "--schema=" + Columns.formatSchema(),
+        "--partition-by=day",
+        "--primary-key=" + String.join(",", Columns.KEY_COLUMNS));
   }
 
   List<Commit> readHistory(Deployment deployment) throws IOException, InterruptedException {
-    return runCommand(deployment.environment(), "history", Deployment.TABLE)
-        .valueStream()
-        .map(
-            entry ->
-                new Commit(
-                    entry.path("writer_id").asText(""),
-                    entry.path("batch").asLong(),
-                    Instant.parse(entry.get("timestamp").asText()).toEpochMilli(),
-                    entry.at("/added/row_count").asLong(),
-                    entry.at("/added/file_count").asLong()
-                        - entry.at("/removed/file_count").asLong()))
-        .toList();
+    return parseHistory(runCommand(deployment.environment(), "history", Deployment.TABLE));
   }
 
-  private JsonNode runCommand(Map<String, String> environment, String... arguments)
+  /** Returns an element for each version, followed by one for each member if it is a group. */
+  static List<Commit> parseHistory(JsonNode entries) {
+    List<Commit> history = new ArrayList<>();
+    for (JsonNode entry : entries) {
+      history.add(parseCommit(entry, entry));
+      entry.path("members").forEach(member -> history.add(parseCommit(entry, member)));
+    }
+    return history;
+  }
+
+  private static Commit parseCommit(JsonNode entry, JsonNode batch) {
+    return new Commit(
+        entry.required("version").asLong(),
+        batch.path("writer_id").asText(""),
+        batch.path("batch").asLong(),
+        Instant.parse(entry.required("timestamp").asText()).toEpochMilli(),
+        batch.at("/added/row_count").asLong(),
+        batch.at("/added/file_count").asLong() - batch.at("/removed/file_count").asLong());
+  }
+
+  JsonNode runCommand(Map<String, String> environment, String... arguments)
       throws IOException, InterruptedException {
     Process process =
         configureCommand(environment, arguments)

@@ -1,5 +1,7 @@
 package io.tablelog.enginebench;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.io.MoreFiles;
@@ -12,13 +14,14 @@ import io.tablelog.enginebench.workload.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The command behind {@code testing/engine-bench/run}. */
@@ -27,7 +30,7 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     description =
-        "Runs the main job on real rows, and prints a JSON report. Exits with 0 only if the run is valid.")
+        "Runs the main job on real rows, and prints a JSON report and a summary. Exits with 0 only if the run is valid.")
 public final class EngineBench implements Callable<Integer> {
   private enum FormatName {
     TABLELOG,
@@ -56,29 +59,18 @@ public final class EngineBench implements Callable<Integer> {
   @Option(names = "--local-disk", description = "With --statements, use directories as warehouses.")
   private boolean usesLocalDisk;
 
-  @Option(names = "--rows", description = "The rows that the table has at the start.")
-  private long rowCount = 100_000_000;
+  @Option(
+      names = "--preset",
+      description = "The load, which other options override: ${COMPLETION-CANDIDATES}.")
+  private Preset preset = Preset.STANDARD;
 
-  @Option(names = "--days", description = "The number of partitions.")
-  private int dayCount = 100;
+  @Mixin final LoadOptions load = new LoadOptions();
 
-  @Option(names = "--writers", description = "The jobs that append 200 rows every 10 s.")
-  private int writerCount = 300;
+  @Option(names = "--table-servers", description = "The table servers to start.")
+  private int serverCount = 2;
 
-  @Option(names = "--plans-per-second", description = "The dashboards' rate.")
-  private int plansPerSecond = 200;
-
-  @Option(names = "--seconds", description = "How long the jobs run.")
-  private int durationSeconds = 180;
-
-  @Option(names = "--threads", description = "The task threads of each Spark application.")
-  private int threadCount = 4;
-
-  @Option(names = "--merge-interval", description = "The seconds between each job's large merges.")
-  private int mergeIntervalSeconds = 60;
-
-  @Option(names = "--appends-only", description = "Run no merge and no delete, as a baseline.")
-  private boolean isAppendOnly;
+  @Option(names = "--profile", description = "The latency profile of the simulated store.")
+  private String profile = "s3-standard";
 
   @Option(
       names = "--cluster",
@@ -101,36 +93,32 @@ public final class EngineBench implements Callable<Integer> {
   private boolean keepsFiles;
 
   public static void main(String[] arguments) {
-    System.exit(
-        new CommandLine(new EngineBench())
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .execute(arguments));
+    System.exit(createCommandLine(arguments).execute(arguments));
+  }
+
+  /** Returns a parser whose defaults are those of the preset that {@code arguments} name. */
+  static CommandLine createCommandLine(String... arguments) {
+    EngineBench firstPass = new EngineBench();
+    CommandLine presetParser = new CommandLine(firstPass).setCaseInsensitiveEnumValuesAllowed(true);
+    // The second pass reports the errors.
+    presetParser.getCommandSpec().parser().collectErrors(true);
+    presetParser.parseArgs(arguments);
+    return new CommandLine(new EngineBench())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setDefaultValueProvider(firstPass.preset.createDefaultProvider());
   }
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (!timesStatements && (usesLocalDisk || formatNames.size() > 1)) {
-      System.err.println("--local-disk and several formats need --statements");
-      return CommandLine.ExitCode.USAGE;
-    }
-    if (machineIndex < 0
-        || machineIndex >= machineCount
-        || (machineCount > 1 && (clusterFile == null || timesStatements))) {
-      System.err.println(
-          "Several machines need --cluster and a --machine-index below --machine-count, and exclude --statements");
-      return CommandLine.ExitCode.USAGE;
-    }
-    Settings settings =
-        new Settings(
-            rowCount,
-            dayCount,
-            writerCount,
-            plansPerSecond,
-            Duration.ofSeconds(durationSeconds),
-            threadCount,
-            Duration.ofSeconds(mergeIntervalSeconds),
-            !isAppendOnly);
     Archive archive = new Archive(archiveDirectory);
+    Settings settings;
+    try {
+      checkOptions();
+      settings = load.createSettings(archive.findUpsertApi());
+    } catch (IllegalArgumentException invalid) {
+      System.err.println(invalid.getMessage());
+      return CommandLine.ExitCode.USAGE;
+    }
     Path directory = Files.createTempDirectory("engine-bench");
     System.err.println("The run's directory is " + directory);
     boolean isValid;
@@ -139,13 +127,14 @@ public final class EngineBench implements Callable<Integer> {
     } else if (clusterFile != null) {
       ClusterDescription cluster =
           new ClusterDescription(new JsonMapper().readTree(clusterFile.toFile()));
-      isValid = runOnCluster(archive, cluster, directory, settings);
+      isValid = runOnCluster(archive, cluster, null, directory, settings);
     } else {
-      ClusterDescription cluster = archive.startCluster(directory);
+      LocalCluster localCluster = new LocalCluster(archive, directory.resolve("cluster"));
+      ClusterDescription cluster = localCluster.startCluster(serverCount, profile);
       try {
-        isValid = runOnCluster(archive, cluster, directory, settings);
+        isValid = runOnCluster(archive, cluster, localCluster, directory, settings);
       } finally {
-        archive.stopCluster(directory);
+        localCluster.stopCluster();
       }
     }
     if (!keepsFiles) {
@@ -154,8 +143,34 @@ public final class EngineBench implements Callable<Integer> {
     return isValid ? 0 : 1;
   }
 
+  private void checkOptions() {
+    checkArgument(
+        timesStatements || (!usesLocalDisk && formatNames.size() == 1),
+        "--local-disk and several formats need --statements");
+    checkArgument(
+        machineIndex >= 0 && machineIndex < machineCount,
+        "--machine-index must be below --machine-count");
+    checkArgument(
+        machineCount == 1 || (clusterFile != null && !timesStatements),
+        "Several machines need --cluster, and exclude --statements");
+    checkArgument(
+        formatNames.equals(List.of(FormatName.TABLELOG))
+            || (load.upserterCount == 0 && load.faults.isEmpty()),
+        "--upserters and --faults need --format tablelog");
+    checkArgument(load.faults.isEmpty() || clusterFile == null, "--faults excludes --cluster");
+    checkArgument(
+        load.upserterCount > 0
+            || Collections.disjoint(
+                load.faults, List.of(Fault.KILL_UPSERTER, Fault.PAUSE_UPSERTER)),
+        "A fault of an upsert process needs --upserters");
+  }
+
   private boolean runOnCluster(
-      Archive archive, ClusterDescription cluster, Path directory, Settings settings)
+      Archive archive,
+      ClusterDescription cluster,
+      @Nullable LocalCluster localCluster,
+      Path directory,
+      Settings settings)
       throws IOException, InterruptedException {
     Deployment deployment = cluster.toDeployment(directory);
     if (timesStatements) {
@@ -169,9 +184,19 @@ public final class EngineBench implements Callable<Integer> {
     TableFormat format = createFormat(formatNames.get(0), deployment);
     try (MachineGroup machines = new MachineGroup(deployment, machineIndex, machineCount)) {
       Optional<ScenarioReport> report =
-          new Scenario(archive, deployment, machines, format, settings).runScenario();
+          new Scenario(
+                  archive,
+                  localCluster,
+                  new StorageMeter(cluster),
+                  deployment,
+                  machines,
+                  format,
+                  settings,
+                  load)
+              .runScenario();
       if (report.isPresent()) {
         printReport(report.get());
+        System.out.println(ReportSummary.formatSummary(report.get()));
       }
       return report.map(ScenarioReport::valid).orElse(true);
     }

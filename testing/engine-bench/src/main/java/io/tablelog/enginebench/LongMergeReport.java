@@ -3,6 +3,7 @@ package io.tablelog.enginebench;
 import io.tablelog.enginebench.check.Commit;
 import io.tablelog.enginebench.check.HistoryCheck;
 import io.tablelog.enginebench.check.RowDigest;
+import io.tablelog.enginebench.check.SerialExecution;
 import io.tablelog.enginebench.spark.LongMergeDriver.Outcome;
 import io.tablelog.enginebench.worker.Sample;
 import io.tablelog.enginebench.workload.Job;
@@ -43,7 +44,11 @@ record LongMergeReport(
     List<String> violations =
         new ArrayList<>(
             HistoryCheck.findViolations(
-                run.merge().settings(), jobs, run.samples(), history, digest));
+                jobs,
+                run.samples(),
+                history,
+                SerialExecution.executeHistory(jobs, history),
+                digest));
     run.samples().stream()
         .filter(sample -> !sample.isSuccessful())
         .findFirst()

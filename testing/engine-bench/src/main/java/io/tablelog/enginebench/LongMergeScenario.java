@@ -54,7 +54,7 @@ final class LongMergeScenario {
     this.deployment = deployment;
     this.settings = settings;
     writers =
-        IntStream.range(0, settings.writerCount())
+        IntStream.range(0, settings.streams().writerCount())
             .mapToObj(index -> new Job(settings, Job.Kind.JAVA_WRITER, index))
             .toList();
     merge = new Job(settings, Job.Kind.LONG_MERGE, writers.size());
@@ -96,7 +96,7 @@ final class LongMergeScenario {
 
     start = Instant.now();
     for (WorkerProcess process : writerProcesses) {
-      process.startTasks(start, settings.duration());
+      process.startTasks(start, settings);
     }
     runMerges(cluster.readMasterUrl(), clusterProcess);
     for (WorkerProcess process : writerProcesses) {
@@ -109,11 +109,11 @@ final class LongMergeScenario {
     RunningDriver original = startDriver("original", masterUrl);
     killExecutorsAt(0.15, cluster);
     waitUntil(0.25);
-    original.process().sendSignal("STOP");
+    WorkerProcess.sendSignal(original.process().getHandle(), "STOP");
     waitUntil(0.5);
     RunningDriver concurrentRerun = startDriver("concurrent_rerun", masterUrl);
     waitUntil(0.75);
-    original.process().sendSignal("CONT");
+    WorkerProcess.sendSignal(original.process().getHandle(), "CONT");
     killExecutorsAt(0.9, cluster);
     killExecutorsAt(1.02, cluster);
     awaitDriver(original);
@@ -124,11 +124,11 @@ final class LongMergeScenario {
   private RunningDriver startDriver(String name, String masterUrl) throws IOException {
     LongMergeDriver driver = new LongMergeDriver(deployment, masterUrl, merge, getTime(1), name);
     WorkerProcess process = startWorker(name, driver, SPARK_CLASS_PATH);
-    process.startTasks(start, settings.duration());
+    process.startTasks(start, settings);
     return new RunningDriver(driver, process);
   }
 
-  private void awaitDriver(RunningDriver running) throws IOException {
+  private void awaitDriver(RunningDriver running) throws IOException, InterruptedException {
     samples.addAll(running.process().readSamples());
     LongMergeDriver driver = running.driver();
     driver.readOutcome().ifPresent(outcome -> outcomes.put(driver.name(), outcome));

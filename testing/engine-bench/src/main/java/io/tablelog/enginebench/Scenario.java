@@ -1,43 +1,46 @@
 package io.tablelog.enginebench;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.io.Closer;
+import io.tablelog.enginebench.FaultInjector.Outage;
 import io.tablelog.enginebench.check.Commit;
 import io.tablelog.enginebench.check.RowDigest;
 import io.tablelog.enginebench.spark.PeerFormat;
-import io.tablelog.enginebench.spark.SparkJobs;
 import io.tablelog.enginebench.spark.SparkTable;
 import io.tablelog.enginebench.spark.TableFormat;
 import io.tablelog.enginebench.worker.Assignment;
-import io.tablelog.enginebench.worker.Dashboards;
 import io.tablelog.enginebench.worker.Sample;
 import io.tablelog.enginebench.worker.WorkerProcess;
 import io.tablelog.enginebench.workload.Deployment;
-import io.tablelog.enginebench.workload.Job;
 import io.tablelog.enginebench.workload.Settings;
+import io.tablelog.enginebench.workload.StreamLoad;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
+import org.jspecify.annotations.Nullable;
 
-/** The main job: streams, merges, deletes, compaction and dashboards on one table at once. */
+/**
+ * The main job: streams, merges, deletes, compaction and dashboards on one table at once.
+ *
+ * @param localCluster null if the benchmark has not started the cluster itself
+ */
 record Scenario(
     Archive archive,
+    @Nullable LocalCluster localCluster,
+    StorageMeter storageMeter,
     Deployment deployment,
     MachineGroup machines,
     TableFormat format,
-    Settings settings) {
-  private static final int WRITERS_PER_PROCESS = 30;
+    Settings settings,
+    LoadOptions options) {
   private static final String SAMPLES = "samples";
-
-  /** Gives a peer's one application as many task threads as Tablelog's applications have. */
-  private static final int SPARK_APPLICATION_COUNT = 6;
 
   /** Runs this machine's jobs. Only the coordinator returns a report. */
   Optional<ScenarioReport> runScenario() throws IOException, InterruptedException {
@@ -45,92 +48,115 @@ record Scenario(
     try (SparkSession spark = SparkTable.startSpark(deployment, List.of(format), processorCount)) {
       SparkTable table = new SparkTable(spark, format, Deployment.TABLE);
       if (machines.isCoordinator()) {
-        new SparkTable(spark, format, Deployment.WARM_UP_TABLE).createTable();
-        table.createTable();
+        createTable(new SparkTable(spark, format, Deployment.WARM_UP_TABLE));
+        createTable(table);
       }
-      machines.waitForAll("created");
+      finishPhase("created");
       table.loadDays(settings, machines::ownsItem);
-      machines.waitForAll("loaded");
-      Instant start = runWorkers();
-      if (!machines.isCoordinator()) {
+      finishPhase("loaded");
+      Optional<Measurements> measurements;
+      try (Closer closer = Closer.create()) {
+        measurements = runWorkers(startWorkers(closer));
+      }
+      if (measurements.isEmpty()) {
         return Optional.empty();
       }
 
-      List<Sample> samples =
-          machines.gatherValues(SAMPLES, Sample[].class).stream().flatMap(Stream::of).toList();
       SparkSession reader = spark.newSession();
       List<Commit> history =
           format instanceof PeerFormat peer
               ? peer.readHistory(reader, table.getFullName())
               : archive.readHistory(deployment);
       RowDigest digest = RowDigest.readDigest(reader, table.getFullName());
-      return Optional.of(ScenarioReport.createReport(settings, start, samples, history, digest));
+      return Optional.of(
+          ScenarioReport.createReport(settings, measurements.get(), history, digest));
     }
   }
 
-  /** Publishes the samples of this machine's workers, and returns when their tasks started. */
-  private Instant runWorkers() throws IOException, InterruptedException {
-    try (Closer closer = Closer.create()) {
-      List<WorkerProcess> workers = new ArrayList<>();
-      int assignmentIndex = 0;
-      for (Map.Entry<Assignment, String> entry : assignJobs().entrySet()) {
-        if (!machines.ownsItem(assignmentIndex++)) {
-          continue;
-        }
-        Path directory = Path.of(deployment.directory(), "worker-" + workers.size());
-        WorkerProcess worker =
-            new WorkerProcess(
-                entry.getKey(), entry.getValue(), deployment.environment(), directory);
-        closer.register(worker::close);
-        workers.add(worker);
-      }
-      for (WorkerProcess worker : workers) {
-        worker.waitUntilReady();
-      }
-      Instant start = machines.waitForAll("ready").plusSeconds(3);
-      for (WorkerProcess worker : workers) {
-        worker.startTasks(start, settings.duration());
-      }
-      List<Sample> samples = new ArrayList<>();
-      for (WorkerProcess worker : workers) {
-        samples.addAll(worker.readSamples());
-      }
-      machines.publishValue(SAMPLES, samples);
-      return start;
+  private void createTable(SparkTable table) throws IOException, InterruptedException {
+    StreamLoad streams = settings.streams();
+    if (streams.upserterCount() > 0 && streams.upsertApi() == StreamLoad.UpsertApi.CHANGE_BATCH) {
+      archive.createKeyedTable(deployment, table.name());
+    } else {
+      table.createTable();
     }
   }
 
-  /** Returns the work of each process, with its class path. */
-  private Map<Assignment, String> assignJobs() {
-    String sparkClassPath = System.getProperty("java.class.path");
-    if (format instanceof PeerFormat) {
-      // Delta Lake supports concurrent writers on S3 only within one driver.
-      int threadCount = SPARK_APPLICATION_COUNT * settings.threadCount();
-      return Map.of(
-          new SparkJobs(deployment, format, settings.listJobs(), threadCount), sparkClassPath);
+  private ListMultimap<Role, WorkerProcess> startWorkers(Closer closer) throws IOException {
+    ListMultimap<Role, WorkerProcess> workers = ArrayListMultimap.create();
+    ProcessLayout layout = new ProcessLayout(deployment, format, settings, options);
+    int assignmentIndex = 0;
+    for (Map.Entry<Role, Assignment> entry : layout.assignJobs().entries()) {
+      if (!machines.ownsItem(assignmentIndex++)) {
+        continue;
+      }
+      Role role = entry.getKey();
+      Path directory =
+          Path.of(deployment.directory(), role.getLabel() + "-" + workers.get(role).size());
+      WorkerProcess worker =
+          new WorkerProcess(
+              entry.getValue(), role.getClassPath(), deployment.environment(), directory);
+      closer.register(worker::close);
+      workers.put(role, worker);
     }
-    Map<Assignment, String> classPaths = new LinkedHashMap<>();
-    List<List<Job>> applications = new ArrayList<>(List.of(listJobs(Job.Kind.SPARK_STREAM)));
-    settings.listJobs().stream()
-        .filter(job -> !job.kind().isAppend())
-        .forEach(job -> applications.add(List.of(job)));
-    for (List<Job> jobs : applications) {
-      classPaths.put(
-          new SparkJobs(deployment, format, jobs, settings.threadCount()), sparkClassPath);
+    for (WorkerProcess worker : workers.values()) {
+      worker.waitUntilReady();
     }
-    classPaths.put(new Dashboards(deployment, settings), sparkClassPath);
-    classPaths.put(
-        Assignment.ofFlinkStreams(deployment, listJobs(Job.Kind.FLINK_STREAM)),
-        System.getenv("FLINK_CLASS_PATH"));
-    for (List<Job> jobs : Lists.partition(listJobs(Job.Kind.JAVA_WRITER), WRITERS_PER_PROCESS)) {
-      classPaths.put(
-          Assignment.ofJavaWriters(deployment, List.copyOf(jobs)),
-          System.getenv("WRITER_CLASS_PATH"));
-    }
-    return classPaths;
+    return workers;
   }
 
-  private List<Job> listJobs(Job.Kind kind) {
-    return settings.listJobs().stream().filter(job -> job.kind() == kind).toList();
+  /** Runs the tasks of this machine. The coordinator returns the measurements of all machines. */
+  private Optional<Measurements> runWorkers(ListMultimap<Role, WorkerProcess> workers)
+      throws IOException, InterruptedException {
+    finishPhase("prepared");
+    if (!machines.isCoordinator()) {
+      startTasks(workers);
+      publishSamples(workers);
+      return Optional.empty();
+    }
+    ProcessorMeter processorMeter = new ProcessorMeter();
+    processorMeter.addProcesses(localCluster, workers);
+    Double idleRate = null;
+    if (options.idleSeconds > 0) {
+      idleRate = RunMonitor.measureIdleRate(storageMeter, Duration.ofSeconds(options.idleSeconds));
+    }
+    Instant start = startTasks(workers);
+    RunMonitor monitor =
+        new RunMonitor(storageMeter, processorMeter, start, settings.duration(), idleRate);
+    List<Outage> outages =
+        localCluster == null || options.faults.isEmpty()
+            ? List.of()
+            : new FaultInjector(localCluster, workers, processorMeter, settings, start)
+                .injectFaults(options.faults);
+    List<Sample> samples = new ArrayList<>(monitor.awaitProbeSamples());
+    ResourceUsage usage = monitor.awaitUsage();
+    publishSamples(workers);
+    machines.gatherValues(SAMPLES, Sample[].class).forEach(part -> samples.addAll(List.of(part)));
+    return Optional.of(new Measurements(start, samples, outages, usage));
+  }
+
+  private Instant startTasks(ListMultimap<Role, WorkerProcess> workers)
+      throws IOException, InterruptedException {
+    Instant start = finishPhase("ready").plusSeconds(3);
+    for (WorkerProcess worker : workers.values()) {
+      worker.startTasks(start, settings);
+    }
+    return start;
+  }
+
+  private void publishSamples(ListMultimap<Role, WorkerProcess> workers)
+      throws IOException, InterruptedException {
+    List<Sample> samples = new ArrayList<>();
+    for (WorkerProcess worker : workers.values()) {
+      samples.addAll(worker.readSamples());
+    }
+    machines.publishValue(SAMPLES, samples);
+    finishPhase("measured");
+  }
+
+  private Instant finishPhase(String phase) throws IOException, InterruptedException {
+    Instant end = machines.waitForAll(phase);
+    System.err.println(end + " phase=" + phase);
+    return end;
   }
 }

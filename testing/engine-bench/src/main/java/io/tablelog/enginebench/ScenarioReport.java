@@ -8,13 +8,20 @@ import static java.util.stream.Collectors.toList;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
+import io.tablelog.enginebench.FaultInjector.Outage;
 import io.tablelog.enginebench.check.Commit;
 import io.tablelog.enginebench.check.HistoryCheck;
+import io.tablelog.enginebench.check.QueryCheck;
 import io.tablelog.enginebench.check.RowDigest;
+import io.tablelog.enginebench.check.SerialExecution;
 import io.tablelog.enginebench.worker.Sample;
+import io.tablelog.enginebench.worker.Sample.QueryResult;
 import io.tablelog.enginebench.workload.Job;
 import io.tablelog.enginebench.workload.Settings;
+import io.tablelog.enginebench.workload.StreamLoad.UpsertApi;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,17 +33,24 @@ import java.util.stream.IntStream;
 /**
  * The result of a scenario.
  *
- * @param valid whether the figures count: every batch committed, with no violation, and the file
- *     count stayed bounded
- * @param append the Java writers' and Spark streams' batches, from rows in hand to acknowledgement
+ * @param valid whether the figures count, which they do if there is no violation
+ * @param batch the appended and upserted batches, from rows in hand to acknowledgement
+ * @param append the same for only the Java writers and the Spark streams
+ * @param freshness see {@link QueryCheck}
  * @param periods the figures of each sixth of the run
  * @param errors one message of each group that had failures
  */
 record ScenarioReport(
     boolean valid,
     List<String> violations,
+    UpsertApi upsertApi,
+    LatencySummary batch,
     LatencySummary append,
+    LatencySummary freshness,
     Map<String, LatencySummary> groups,
+    Map<String, QueryCost> queries,
+    List<FaultEffect> faults,
+    ResourceUsage usage,
     List<Sample> slowestAppends,
     List<Period> periods,
     long rowCount,
@@ -46,38 +60,102 @@ record ScenarioReport(
   private static final int PERIOD_COUNT = 6;
   private static final Set<String> APPEND_GROUPS =
       Set.of(Job.Kind.JAVA_WRITER.getLabel(), Job.Kind.SPARK_STREAM.getLabel());
+  private static final Set<String> UPSERT_GROUPS = Set.of(Job.Kind.UPSERT.getLabel());
 
-  /** The peak may grow by this share of the files that are appended in the last third. */
+  /** The peak may grow by this share of the streams' batches in the last third. */
   private static final double MAX_FILE_GROWTH = 0.25;
+
+  /** Compaction leaves this many small files in a partition, so less growth shows no backlog. */
+  private static final int MIN_FILE_BACKLOG = 20;
+
+  /** The data files that one engine's queries read, and their storage requests. */
+  record QueryCost(
+      long medianFileCount, long maxFileCount, long medianRequestCount, long maxRequestCount) {}
+
+  /** The batches of running processes that overlapped an outage or the recovery from it. */
+  record FaultEffect(Outage outage, LatencySummary append, LatencySummary upsert) {}
 
   /** The highest file count of one part of the run, and the calls that were due in it. */
   record Period(long peakFileCount, Map<String, LatencySummary> groups) {}
 
   static ScenarioReport createReport(
-      Settings settings,
-      Instant start,
-      List<Sample> samples,
-      List<Commit> history,
-      RowDigest digest) {
-    List<String> violations = HistoryCheck.findViolations(settings, samples, history, digest);
-    List<Sample> appends =
-        samples.stream().filter(sample -> APPEND_GROUPS.contains(sample.group())).toList();
-    List<Long> peaks = findPeakFileCounts(settings, start, history, 3);
-    boolean valid =
-        violations.isEmpty()
-            && samples.stream()
-                .allMatch(sample -> sample.isSuccessful() || sample.group().startsWith("dashboard"))
-            && peaks.get(2) - peaks.get(1) <= MAX_FILE_GROWTH * appends.size() / 3;
+      Settings settings, Measurements run, List<Commit> history, RowDigest digest) {
+    List<Sample> samples = run.samples();
+    List<Sample> appends = selectSamples(samples, APPEND_GROUPS);
+    List<Sample> batches = selectSamples(samples, Sets.union(APPEND_GROUPS, UPSERT_GROUPS));
+    Map<String, LatencySummary> groups = summarizeGroups(samples);
+    List<Job> jobs = settings.listJobs();
+    SerialExecution execution = SerialExecution.executeHistory(jobs, history);
+    QueryCheck queryCheck = QueryCheck.checkQueries(samples, history, execution);
+
+    List<String> violations =
+        new ArrayList<>(HistoryCheck.findViolations(jobs, samples, history, execution, digest));
+    violations.addAll(queryCheck.violations());
+    Set<String> failedGroups = Maps.filterValues(groups, group -> group.failedCount() > 0).keySet();
+    if (!failedGroups.isEmpty()) {
+      violations.add("Calls failed or did not finish in groups=" + failedGroups);
+    }
+    List<Long> peaks = findPeakFileCounts(settings, run.start(), history, 3);
+    if (peaks.get(2) - peaks.get(1)
+        > Math.max(MIN_FILE_BACKLOG, MAX_FILE_GROWTH * batches.size() / 3)) {
+      violations.add("Compaction fell behind: the thirds have peakFileCounts=" + peaks);
+    }
+    if (run.outages().stream()
+        .anyMatch(outage -> outage.endOffsetMs() > settings.duration().toMillis())) {
+      violations.add("A fault ended after the load did; raise --seconds");
+    }
     return new ScenarioReport(
-        valid,
+        violations.isEmpty(),
         violations,
+        settings.streams().upsertApi(),
+        summarizeSamples(batches),
         summarizeSamples(appends),
-        summarizeGroups(samples),
+        LatencySummary.summarizeLatencies(queryCheck.freshnessMs()),
+        groups,
+        summarizeQueries(samples),
+        run.outages().stream().map(outage -> summarizeOutage(outage, batches)).toList(),
+        run.usage(),
         appends.stream().collect(greatest(SLOWEST_APPEND_COUNT, comparing(Sample::latencyMs))),
         summarizePeriods(
-            settings, samples, findPeakFileCounts(settings, start, history, PERIOD_COUNT)),
+            settings, samples, findPeakFileCounts(settings, run.start(), history, PERIOD_COUNT)),
         digest.rowCount(),
         collectErrors(samples));
+  }
+
+  private static List<Sample> selectSamples(List<Sample> samples, Set<String> groups) {
+    return samples.stream().filter(sample -> groups.contains(sample.group())).toList();
+  }
+
+  private static FaultEffect summarizeOutage(Outage outage, List<Sample> batches) {
+    long endOffsetMs = outage.endOffsetMs() + FaultInjector.RECOVERY_TIME.toMillis();
+    List<Sample> affected =
+        batches.stream()
+            .filter(batch -> batch.overlapsInterval(outage.startOffsetMs(), endOffsetMs))
+            .toList();
+    return new FaultEffect(
+        outage,
+        summarizeSamples(selectSamples(affected, APPEND_GROUPS)),
+        summarizeSamples(selectSamples(affected, UPSERT_GROUPS)));
+  }
+
+  private static Map<String, QueryCost> summarizeQueries(List<Sample> samples) {
+    Map<String, List<QueryResult>> results = new TreeMap<>();
+    for (Sample sample : samples) {
+      if (sample.queryResult() != null) {
+        results
+            .computeIfAbsent(sample.group(), unused -> new ArrayList<>())
+            .add(sample.queryResult());
+      }
+    }
+    return Maps.transformValues(results, ScenarioReport::summarizeCost);
+  }
+
+  private static QueryCost summarizeCost(List<QueryResult> results) {
+    long[] fileCounts = results.stream().mapToLong(QueryResult::fileCount).sorted().toArray();
+    long[] requestCounts = results.stream().mapToLong(QueryResult::requestCount).sorted().toArray();
+    int last = results.size() - 1;
+    return new QueryCost(
+        fileCounts[last / 2], fileCounts[last], requestCounts[last / 2], requestCounts[last]);
   }
 
   private static Map<String, String> collectErrors(List<Sample> samples) {

@@ -1,8 +1,9 @@
 package io.tablelog.enginebench.check;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import io.tablelog.enginebench.worker.Sample;
 import io.tablelog.enginebench.workload.Job;
-import io.tablelog.enginebench.workload.Settings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -13,30 +14,24 @@ public final class HistoryCheck {
 
   /** Returns a message for each lost or doubled batch, and one if the rows are wrong. */
   public static List<String> findViolations(
-      Settings settings, List<Sample> samples, List<Commit> history, RowDigest digest) {
-    return findViolations(settings, settings.listJobs(), samples, history, digest);
-  }
-
-  /** Like the other form, for a run of {@code jobs}. */
-  public static List<String> findViolations(
-      Settings settings,
       List<Job> jobs,
       List<Sample> samples,
       List<Commit> history,
+      SerialExecution execution,
       RowDigest digest) {
+    ListMultimap<String, Sample> callsByJob = Multimaps.index(samples, Sample::jobName);
+    ListMultimap<String, Commit> commitsByJob = Multimaps.index(history, Commit::writerId);
     List<String> violations = new ArrayList<>();
     for (Job job : jobs) {
       String name = job.getName();
-      List<Sample> calls = samples.stream().filter(call -> call.jobName().equals(name)).toList();
-      List<Commit> commits = history.stream().filter(one -> one.writerId().equals(name)).toList();
+      List<Sample> calls = callsByJob.get(name);
+      List<Commit> commits = commitsByJob.get(name);
       if (job.kind().isAppend()
           ? !hasAcknowledgedRows(job, calls, commits)
           : !hasEachBatchOnce(calls, commits)) {
         violations.add("The history lacks or repeats an acknowledged batch of job=" + name);
       }
     }
-    SerialExecution execution = new SerialExecution(settings);
-    execution.applyHistory(jobs, history);
     RowDigest expectedDigest = execution.computeDigest();
     if (!digest.equals(expectedDigest)) {
       violations.add(
@@ -52,7 +47,7 @@ public final class HistoryCheck {
         calls.stream().allMatch(Sample::isSuccessful)
             ? job.getBatchCount()
             : calls.stream().filter(Sample::isSuccessful).count();
-    return rowCount >= acknowledgedCount * Job.ROWS_PER_APPEND;
+    return rowCount >= job.countAppendedRows(acknowledgedCount);
   }
 
   private static boolean hasEachBatchOnce(List<Sample> calls, List<Commit> commits) {

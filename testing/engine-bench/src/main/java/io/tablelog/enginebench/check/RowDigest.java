@@ -36,9 +36,8 @@ public record RowDigest(long rowCount, long hashSum, long wrongPayloadCount) {
         wrongPayloadCount + other.wrongPayloadCount);
   }
 
-  RowDigest addRow(long userId, int day, long revision, long seed) {
+  static long hashRow(long userId, int day, long revision, long seed) {
     long keyHash = XXH64.hashInt(day, XXH64.hashLong(userId, SPARK_HASH_SEED));
-    long hash = XXH64.hashLong(seed, XXH64.hashLong(revision, keyHash));
-    return new RowDigest(rowCount + 1, hashSum + (hash >> 32), wrongPayloadCount);
+    return XXH64.hashLong(seed, XXH64.hashLong(revision, keyHash)) >> 32;
   }
 }

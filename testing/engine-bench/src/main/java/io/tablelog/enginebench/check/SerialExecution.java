@@ -1,97 +1,79 @@
 package io.tablelog.enginebench.check;
 
+import com.google.common.collect.Maps;
+import io.tablelog.enginebench.workload.DayTotals;
 import io.tablelog.enginebench.workload.Job;
-import io.tablelog.enginebench.workload.RowRange;
 import io.tablelog.enginebench.workload.Settings;
+import io.tablelog.enginebench.workload.SourceRow;
+import io.tablelog.enginebench.workload.StreamLoad;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
-/** Applies batches to the loaded table one at a time, in memory. It stores only changed users. */
+/** Applies batches to the loaded table one at a time, in memory. */
 public final class SerialExecution {
-  private record UserRow(long revision, long seed) {}
-
-  private final Settings settings;
-  private final Map<Long, List<UserRow>> rowsByUserId = new HashMap<>();
-  private final Map<Job, Long> appendedRowCounts = new HashMap<>();
+  private final List<DayRows> days;
+  private final DayRows hotDay;
+  private final Map<String, Long> appendedRowCounts = new HashMap<>();
+  private final List<DayTotals> hotDayStates = new ArrayList<>();
 
   public SerialExecution(Settings settings) {
-    this.settings = settings;
+    days =
+        IntStream.range(0, settings.dayCount())
+            .parallel()
+            .mapToObj(day -> new DayRows(settings, day))
+            .toList();
+    hotDay = days.get(StreamLoad.HOT_DAY);
+    hotDayStates.add(hotDay.getTotals());
   }
 
   /**
    * Applies the commits of {@code jobs}, in the order of {@code history}. A writer's commit holds
    * its next rows, because a Flink checkpoint may end at any row.
    */
-  public void applyHistory(List<Job> jobs, List<Commit> history) {
-    Map<String, Job> jobsByName = new HashMap<>();
-    jobs.forEach(job -> jobsByName.put(job.getName(), job));
+  public static SerialExecution executeHistory(List<Job> jobs, List<Commit> history) {
+    SerialExecution execution = new SerialExecution(jobs.get(0).settings());
+    Map<String, Job> jobsByName = Maps.uniqueIndex(jobs, Job::getName);
     for (Commit commit : history) {
       Job job = jobsByName.get(commit.writerId());
       if (job != null && job.kind().isAppend()) {
-        long end = appendedRowCounts.merge(job, commit.addedRowCount(), Long::sum);
-        changeUsers(
-            job.getAppendedRows(end - commit.addedRowCount(), end),
-            (rows, seed) -> rows.add(new UserRow(0, seed)));
+        execution.appendRows(job, commit.addedRowCount());
       } else if (job != null) {
-        applyStatement(job, commit.batchNumber());
+        execution.applyStatement(job, commit.batchNumber());
       }
+      execution.hotDayStates.add(execution.hotDay.getTotals());
     }
+    return execution;
   }
 
-  /** Applies a batch of a merge or delete job. */
+  /** Applies a batch of a job that is not an append. */
   public void applyStatement(Job job, long batchNumber) {
-    changeUsers(
-        job.getBatchRows(batchNumber),
-        job.kind() == Job.Kind.DELETE ? (rows, seed) -> rows.clear() : SerialExecution::upsertUser);
+    List<SourceRow> rows = job.listBatchRows(batchNumber);
+    if (job.kind() == Job.Kind.INCREMENTAL_MERGE) {
+      long oldRowCount = hotDay.findMaxRevision() / job.getEventTimeStep() + 1;
+      rows = rows.stream().skip(oldRowCount).toList();
+    }
+    applyRows(job, rows);
   }
 
   /** Returns the digest that the table must have. */
   public RowDigest computeDigest() {
-    return IntStream.range(0, settings.dayCount())
-        .parallel()
-        .mapToObj(this::computeDayDigest)
-        .reduce(RowDigest.EMPTY, RowDigest::addDigest);
+    return days.stream().map(DayRows::getDigest).reduce(RowDigest.EMPTY, RowDigest::addDigest);
   }
 
-  private RowDigest computeDayDigest(int day) {
-    RowDigest digest = RowDigest.EMPTY;
-    RowRange keys = RowRange.ofLoadedDay(settings, day);
-    for (int keyIndex = 0; keyIndex < settings.getKeysPerDay(); keyIndex++) {
-      long userId = keys.getUserId(keyIndex);
-      List<UserRow> changedRows = rowsByUserId.get(userId);
-      for (UserRow row : changedRows != null ? changedRows : getLoadedRows(day, keyIndex)) {
-        digest = digest.addRow(userId, day, row.revision(), row.seed());
-      }
-    }
-    return digest;
+  /** Returns a list whose element {@code n} is the hot day's totals after {@code n} commits. */
+  public List<DayTotals> getHotDayStates() {
+    return hotDayStates;
   }
 
-  private static void upsertUser(List<UserRow> rows, long seed) {
-    if (rows.isEmpty()) {
-      rows.add(new UserRow(0, seed));
-    } else {
-      rows.replaceAll(row -> new UserRow(row.revision() + 1, seed));
-    }
+  private void appendRows(Job job, long rowCount) {
+    long end = appendedRowCounts.merge(job.getName(), rowCount, Long::sum);
+    applyRows(job, job.getAppendedRows(end - rowCount, end).listRows());
   }
 
-  /** Passes the table's rows of each source row's user, and that row's seed, to {@code change}. */
-  private void changeUsers(RowRange source, BiConsumer<List<UserRow>, Long> change) {
-    for (long number = source.start(); number < source.end(); number++) {
-      List<UserRow> loadedRows = getLoadedRows(source.getDay(number), source.getKeyIndex(number));
-      change.accept(
-          rowsByUserId.computeIfAbsent(
-              source.getUserId(number), unused -> new ArrayList<>(loadedRows)),
-          source.getSeed(number));
-    }
-  }
-
-  private List<UserRow> getLoadedRows(int day, int keyIndex) {
-    return keyIndex < settings.getLoadedRowsPerDay()
-        ? List.of(new UserRow(0, RowRange.ofLoadedDay(settings, day).getSeed(keyIndex)))
-        : List.of();
+  private void applyRows(Job job, List<SourceRow> rows) {
+    rows.forEach(row -> days.get(row.day()).applyRow(job.kind(), row));
   }
 }

@@ -1,129 +1,124 @@
-package io.tablelog.enginebench.worker;
+package io.tablelog.enginebench.dashboard;
 
+import com.google.common.base.Throwables;
+import com.google.common.base.Verify;
+import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tablelog.enginebench.worker.Assignment;
+import io.tablelog.enginebench.worker.Recorder;
 import io.tablelog.enginebench.workload.Deployment;
-import io.tablelog.enginebench.workload.Job;
-import io.tablelog.enginebench.workload.RowRange;
 import io.tablelog.enginebench.workload.Settings;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.apache.iceberg.FileScanTask;
-import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableScan;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.data.GenericDeleteFilter;
-import org.apache.iceberg.data.Record;
-import org.apache.iceberg.data.parquet.GenericParquetReaders;
-import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
-import org.apache.iceberg.io.FileIO;
-import org.apache.iceberg.parquet.Parquet;
 import org.apache.iceberg.rest.RESTCatalog;
-import org.apache.iceberg.util.Tasks;
 
-/** Iceberg's own client, which loads the table over REST and plans one streamed day each time. */
-public record Dashboards(Deployment deployment, Settings settings) implements Assignment {
+/**
+ * Iceberg's own client, which loads the table over REST and plans one streamed day each time. The
+ * servers take turns, as behind a load balancer.
+ *
+ * @param plansPerSecond the rate of all {@code processCount} processes together
+ * @param failsOver whether a plan goes to the next server if its own is down, in a run with faults
+ */
+public record IcebergPlans(
+    Deployment deployment,
+    Settings settings,
+    int plansPerSecond,
+    int processIndex,
+    int processCount,
+    boolean failsOver)
+    implements Assignment {
+  private static final String GROUP = "dashboard_plan";
   private static final int THREAD_COUNT = 256;
-
-  /** One plan in this many also reads the rows of one user. */
-  private static final int PLANS_PER_QUERY = 1000;
-
-  private static final int READER_COUNT = 16;
+  private static final int WARM_UP_PLAN_COUNT = 20;
+  private static final Duration FAILOVER_DELAY = Duration.ofMillis(100);
 
   @Override
-  public List<Consumer<Recorder>> prepareTasks() {
-    Map<String, String> properties = new HashMap<>(deployment.getIcebergFileIoProperties());
-    properties.put("uri", deployment.restEndpoint());
-    properties.put("scan-planning-mode", "server");
-    RESTCatalog catalog = new RESTCatalog();
-    catalog.initialize("dashboards", properties);
-    AtomicLong nextNumber = new AtomicLong();
-    return Collections.nCopies(THREAD_COUNT, recorder -> sendPlans(catalog, nextNumber, recorder));
+  public List<Consumer<Recorder>> prepareTasks() throws IOException {
+    List<RESTCatalog> catalogs =
+        deployment.restEndpoints().stream().map(this::openCatalog).toList();
+    for (int number = 0; number < WARM_UP_PLAN_COUNT; number++) {
+      runPlan(catalogs.get(number % catalogs.size()), number);
+    }
+    return List.of(recorder -> sendPlans(catalogs, recorder));
   }
 
-  private void sendPlans(RESTCatalog catalog, AtomicLong nextNumber, Recorder recorder) {
-    long planCount = settings.plansPerSecond() * settings.duration().toSeconds();
-    for (long number; (number = nextNumber.getAndIncrement()) < planCount; ) {
-      if (number == 0) {
-        declarePlans(planCount, recorder);
-      }
-      String group = getGroup(number);
-      Duration dueOffset = getDueOffset(number);
-      if (!recorder.isOverdue(dueOffset)) {
-        recorder.timeCall(group, group, number, dueOffset, due -> runPlan(catalog, due));
-      }
+  private RESTCatalog openCatalog(String endpoint) {
+    Map<String, String> properties = new HashMap<>(deployment.getIcebergFileIoProperties());
+    properties.put("uri", endpoint);
+    properties.put("scan-planning-mode", "server");
+    // One catalog stands for many dashboards, so its connection pool must not queue them.
+    properties.put("rest.client.max-connections", String.valueOf(THREAD_COUNT));
+    properties.put("rest.client.connections-per-route", String.valueOf(THREAD_COUNT));
+    RESTCatalog catalog = new RESTCatalog();
+    catalog.initialize("dashboards", properties);
+    return catalog;
+  }
+
+  private void sendPlans(List<RESTCatalog> catalogs, Recorder recorder) {
+    long planCount = plansPerSecond * settings.duration().toSeconds();
+    ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT);
+    LongStream.iterate(processIndex, number -> number < planCount, number -> number + processCount)
+        .forEach(
+            number -> {
+              recorder.declareCall(GROUP, GROUP, number, getDueOffset(number));
+              threads.execute(() -> timePlan(catalogs, number, recorder));
+            });
+    threads.shutdown();
+    Uninterruptibles.awaitTerminationUninterruptibly(threads);
+  }
+
+  private void timePlan(List<RESTCatalog> catalogs, long number, Recorder recorder) {
+    Duration dueOffset = getDueOffset(number);
+    if (!recorder.isOverdue(dueOffset)) {
+      recorder.timeCall(
+          GROUP, GROUP, number, dueOffset, unused -> routePlan(catalogs, number, recorder));
     }
   }
 
   private Duration getDueOffset(long number) {
-    return Duration.ofSeconds(number).dividedBy(settings.plansPerSecond());
+    return Duration.ofSeconds(number).dividedBy(plansPerSecond);
   }
 
-  private void declarePlans(long planCount, Recorder recorder) {
-    for (long number = 0; number < planCount; number++) {
-      recorder.declareCall(getGroup(number), getGroup(number), number, getDueOffset(number));
+  private void routePlan(List<RESTCatalog> catalogs, long number, Recorder recorder)
+      throws IOException, InterruptedException {
+    for (long turn = number / processCount; ; turn++) {
+      try {
+        runPlan(catalogs.get((int) (turn % catalogs.size())), number);
+        return;
+      } catch (RuntimeException failure) {
+        boolean isUnreachable = Throwables.getRootCause(failure) instanceof IOException;
+        if (!failsOver || !isUnreachable || recorder.isOverdue(getDueOffset(number))) {
+          throw failure;
+        }
+        Thread.sleep(FAILOVER_DELAY.toMillis());
+      }
     }
-  }
-
-  private static boolean readsRows(long number) {
-    return number % PLANS_PER_QUERY == 0;
-  }
-
-  private static String getGroup(long number) {
-    return readsRows(number) ? "dashboard_query" : "dashboard_plan";
   }
 
   private void runPlan(RESTCatalog catalog, long number) throws IOException {
-    int writerIndex = (int) (number % settings.writerCount());
-    RowRange rows = new Job(settings, Job.Kind.JAVA_WRITER, writerIndex).getBatchRows(0);
-    Expression isDay = Expressions.equal("day", rows.getDay(0));
+    int day = settings.streams().drawDay(new SplittableRandom(number));
     Table table = catalog.loadTable(TableIdentifier.of("default", Deployment.TABLE));
     TableScan scan =
-        table.newScan().useSnapshot(table.currentSnapshot().snapshotId()).filter(isDay);
-    if (readsRows(number)) {
-      readRows(
-          scan.select("user_id", "day", "revision")
-              .filter(Expressions.equal("user_id", rows.getUserId(0))));
-      return;
-    }
+        table
+            .newScan()
+            .useSnapshot(table.currentSnapshot().snapshotId())
+            .filter(Expressions.equal("day", day));
     try (CloseableIterable<FileScanTask> tasks = scan.planFiles()) {
-      tasks.forEach(unused -> {});
-    }
-  }
-
-  /** Reads files concurrently, as engines do. {@code IcebergGenerics} opens one at a time. */
-  private static void readRows(TableScan scan) throws IOException {
-    ExecutorService readers = Executors.newFixedThreadPool(READER_COUNT);
-    try (CloseableIterable<FileScanTask> tasks = scan.planFiles()) {
-      Tasks.foreach(tasks)
-          .executeWith(readers)
-          .run(task -> readFile(scan, task), IOException.class);
-    } finally {
-      readers.shutdown();
-    }
-  }
-
-  private static void readFile(TableScan scan, FileScanTask task) throws IOException {
-    FileIO io = scan.table().io();
-    GenericDeleteFilter deletes =
-        new GenericDeleteFilter(io, task, scan.table().schema(), scan.schema());
-    Schema schema = deletes.requiredSchema();
-    try (CloseableIterable<Record> records =
-        Parquet.read(io.newInputFile(task.file()))
-            .project(schema)
-            .filter(task.residual())
-            .createReaderFunc(fileSchema -> GenericParquetReaders.buildReader(schema, fileSchema))
-            .build()) {
-      deletes.filter(records).forEach(unused -> {});
+      Verify.verify(Iterables.size(tasks) > 0, "The plan of day=%s has no file", day);
     }
   }
 }

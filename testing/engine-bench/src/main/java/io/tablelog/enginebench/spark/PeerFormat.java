@@ -1,6 +1,7 @@
 package io.tablelog.enginebench.spark;
 
 import io.tablelog.enginebench.check.Commit;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -23,14 +24,19 @@ public interface PeerFormat extends TableFormat {
   }
 
   default List<Commit> readHistory(SparkSession spark, String table) {
-    return queryHistory(spark, table).collectAsList().stream()
-        .map(
-            row -> {
-              String[] label = row.getString(0).split(" ");
-              long batchNumber = label.length > 1 ? Long.parseLong(label[1]) : -1;
-              return new Commit(
-                  label[0], batchNumber, row.getLong(1), row.getLong(2), row.getLong(3));
-            })
-        .toList();
+    List<Commit> history = new ArrayList<>();
+    for (Row row : queryHistory(spark, table).collectAsList()) {
+      String[] label = row.getString(0).split(" ", -1);
+      long batchNumber = label.length > 1 ? Long.parseLong(label[1]) : -1;
+      history.add(
+          new Commit(
+              history.size(),
+              label[0],
+              batchNumber,
+              row.getLong(1),
+              row.getLong(2),
+              row.getLong(3)));
+    }
+    return history;
   }
 }

@@ -2,6 +2,8 @@ package io.tablelog.enginebench.spark;
 
 import io.tablelog.enginebench.worker.Recorder;
 import io.tablelog.enginebench.workload.Job;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.TimeoutException;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
@@ -12,7 +14,10 @@ import org.apache.spark.sql.streaming.StreamingQueryException;
 import org.apache.spark.sql.streaming.StreamingQueryProgress;
 import org.apache.spark.sql.streaming.Trigger;
 
-/** A streaming query. A micro-batch's latency is Spark's {@code addBatch}: its write and commit. */
+/**
+ * A streaming query. A micro-batch's latency is Spark's {@code addBatch}, which is its write and
+ * commit, plus the time by which earlier batches have delayed its trigger.
+ */
 record SparkStream(SparkTable table, Job job, String checkpointLocation) {
   private static final long POLL_INTERVAL_MS = 200;
 
@@ -39,7 +44,8 @@ record SparkStream(SparkTable table, Job job, String checkpointLocation) {
         for (StreamingQueryProgress progress : query.recentProgress()) {
           Long latencyMs = progress.durationMs().get("addBatch");
           if (latencyMs != null && progress.batchId() == finishedCount) {
-            recorder.recordBatch(job, finishedCount++, latencyMs.doubleValue(), null);
+            long delayMs = computeDelayMs(query.recentProgress()[0], progress);
+            recorder.recordBatch(job, finishedCount++, (double) (delayMs + latencyMs), null);
           }
         }
       }
@@ -49,13 +55,19 @@ record SparkStream(SparkTable table, Job job, String checkpointLocation) {
     }
   }
 
+  private long computeDelayMs(StreamingQueryProgress first, StreamingQueryProgress current) {
+    Instant dueTime =
+        Instant.parse(first.timestamp()).plus(job.getInterval().multipliedBy(current.batchId()));
+    return Math.max(0, Duration.between(dueTime, Instant.parse(current.timestamp())).toMillis());
+  }
+
   private StreamingQuery startQuery() throws TimeoutException {
     Dataset<Row> rowNumbers =
         table
             .session()
             .readStream()
             .format("rate-micro-batch")
-            .option("rowsPerBatch", Job.ROWS_PER_APPEND)
+            .option("rowsPerBatch", job.settings().streams().rowsPerAppend())
             .option("numPartitions", 1)
             .load()
             .selectExpr("value AS id");

@@ -6,6 +6,7 @@ import io.tablelog.enginebench.workload.Deployment;
 import io.tablelog.enginebench.workload.Job;
 import io.tablelog.enginebench.workload.RowRange;
 import io.tablelog.enginebench.workload.Settings;
+import io.tablelog.enginebench.workload.StreamLoad;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
@@ -75,9 +76,13 @@ public record SparkTable(SparkSession session, TableFormat format, String name) 
         switch (job.kind()) {
           case JAVA_WRITER, SPARK_STREAM, FLINK_STREAM -> formatInsert(rows);
           case MERGE, STREAM_MERGE, SCATTERED_MERGE, LONG_MERGE -> formatMerge(rows, "MATCHED");
+          case TYPE_2_MERGE -> formatType2Merge(rows);
+          case INCREMENTAL_MERGE -> formatIncrementalMerge(rows, job.getEventTimeStep());
+          case INSERT_MISSING -> formatInsertMissing(rows);
+          case UPSERT -> throw new IllegalArgumentException("kind=UPSERT has no SQL statement");
           case DELETE ->
               "DELETE FROM %s WHERE user_id = %d"
-                  .formatted(getFullName(), rows.getUserId(rows.start()));
+                  .formatted(getFullName(), rows.getRow(rows.start()).userId());
         };
     format.runStatement(session, statement, job.getName(), batchNumber);
   }
@@ -100,11 +105,44 @@ public record SparkTable(SparkSession session, TableFormat format, String name) 
 
   /** Returns an upsert of {@code rows} that updates {@code WHEN updateCondition}. */
   String formatMerge(RowRange rows, String updateCondition) {
+    return formatMerge(rows.formatQuery(), updateCondition);
+  }
+
+  private String formatMerge(String sourceQuery, String updateCondition) {
     return """
         MERGE INTO %s t USING (%s) s ON t.day = s.day AND t.user_id = s.user_id
         WHEN %s THEN UPDATE SET %s WHEN NOT MATCHED THEN INSERT *
         """
-        .formatted(getFullName(), rows.formatQuery(), updateCondition, Columns.formatAssignments());
+        .formatted(getFullName(), sourceQuery, updateCondition, Columns.formatAssignments());
+  }
+
+  private String formatType2Merge(RowRange rows) {
+    return """
+        MERGE INTO %1$s t USING (
+          SELECT u.user_id AS merge_key, u.* FROM (%2$s) u
+          UNION ALL
+          SELECT NULL, u.* FROM (%2$s) u JOIN %1$s c ON c.day = u.day AND c.user_id = u.user_id
+          WHERE c.day = %3$d AND c.revision >= 0) s
+        ON t.day = s.day AND t.user_id = s.merge_key
+        WHEN MATCHED AND t.revision >= 0 THEN UPDATE SET revision = -1 - t.revision
+        WHEN NOT MATCHED THEN INSERT *
+        """
+        .formatted(getFullName(), rows.formatQuery(), StreamLoad.HOT_DAY);
+  }
+
+  private String formatIncrementalMerge(RowRange rows, long eventTimeStep) {
+    String newRowNumbers =
+        "(SELECT id FROM range(%d) WHERE id * %d > (SELECT max(revision) FROM %s WHERE day = %d))"
+            .formatted(rows.end(), eventTimeStep, getFullName(), StreamLoad.HOT_DAY);
+    return formatMerge(rows.formatQuery(newRowNumbers), "MATCHED");
+  }
+
+  private String formatInsertMissing(RowRange rows) {
+    return """
+        INSERT INTO %1$s SELECT * FROM (%2$s) s
+        WHERE NOT EXISTS (SELECT 1 FROM %1$s t WHERE t.day = %3$d AND t.user_id = s.user_id)
+        """
+        .formatted(getFullName(), rows.formatQuery(), StreamLoad.HOT_DAY);
   }
 
   private String formatInsert(RowRange rows) {

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 /** The work of one process. */
 public interface Assignment extends Serializable {
   /** Starts the engine and connects to the table. Each returned task gets its own thread. */
-  List<Consumer<Recorder>> prepareTasks();
+  List<Consumer<Recorder>> prepareTasks() throws Exception;
 
   default int getHeapGibibytes() {
     return 4;
@@ -18,7 +18,23 @@ public interface Assignment extends Serializable {
 
   /** Only the worker loads the client's classes, so the caller does not need them. */
   static Assignment ofJavaWriters(Deployment deployment, List<Job> jobs) {
-    return () -> new JavaWriters(deployment, jobs).prepareTasks();
+    return new Assignment() {
+      @Override
+      public List<Consumer<Recorder>> prepareTasks() throws Exception {
+        return new JavaWriters(deployment, jobs).prepareTasks();
+      }
+
+      /** A sequencer caches keys in a quarter of its heap. */
+      @Override
+      public int getHeapGibibytes() {
+        return jobs.get(0).kind() == Job.Kind.UPSERT ? 16 : Assignment.super.getHeapGibibytes();
+      }
+    };
+  }
+
+  /** Like {@link #ofJavaWriters}. The worker is ready when it has created the tables. */
+  static Assignment ofOtherTables(Deployment deployment, int tableCount, int activeCount) {
+    return () -> new OtherTables(deployment, tableCount, activeCount).prepareTasks();
   }
 
   /** Like {@link #ofJavaWriters}. The worker is ready when it has loaded the table. */

@@ -2,6 +2,7 @@ package io.tablelog.enginebench.worker;
 
 import io.tablelog.client.Table;
 import io.tablelog.data.DataEngine;
+import io.tablelog.data.input.RowSource;
 import io.tablelog.enginebench.workload.Deployment;
 import io.tablelog.enginebench.workload.RowRange;
 import io.tablelog.enginebench.workload.Settings;
@@ -30,7 +31,10 @@ record DayLoader(Deployment deployment, Settings settings) {
 
   private void loadDay(DataEngine engine, Table table, int day) {
     engine
-        .appendRows(table, JavaWriters.createRows(RowRange.ofLoadedDay(settings, day)))
+        .appendRows(
+            table,
+            RowSource.ofRows(
+                JavaWriters.createRows(RowRange.ofLoadedDay(settings, day).listRows())))
         .commitWithoutBatchId();
   }
 }

@@ -34,10 +34,10 @@ record FlinkStreams(Deployment deployment, List<Job> jobs) {
 
   private void executeJob(Job job) throws Exception {
     Duration interval = job.getInterval();
-    RowRange rows = job.getAppendedRows(0, job.getBatchCount() * Job.ROWS_PER_APPEND);
+    RowRange rows = job.getAppendedRows(0, job.countAppendedRows(job.getBatchCount()));
     TypeInformation<Row> rowType =
         Types.ROW(
-            rows.createRow(0).stream()
+            rows.getRow(0).createValues().stream()
                 .map(value -> TypeInformation.of(value.getClass()))
                 .toArray(TypeInformation<?>[]::new));
     StreamExecutionEnvironment environment = StreamExecutionEnvironment.createLocalEnvironment(1);
@@ -45,9 +45,10 @@ record FlinkStreams(Deployment deployment, List<Job> jobs) {
     environment
         .fromSource(
             new DataGeneratorSource<>(
-                number -> Row.of(rows.createRow(number).toArray()),
+                number -> Row.of(rows.getRow(number).createValues().toArray()),
                 rows.end(),
-                RateLimiterStrategy.perSecond((double) Job.ROWS_PER_APPEND / interval.toSeconds()),
+                RateLimiterStrategy.perSecond(
+                    (double) job.countAppendedRows(1) / interval.toSeconds()),
                 rowType),
             WatermarkStrategy.noWatermarks(),
             "rows")

@@ -5,32 +5,32 @@ import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.data.DataEngine;
 import io.tablelog.data.input.RowSource;
+import io.tablelog.enginebench.workload.Columns;
 import io.tablelog.enginebench.workload.Deployment;
 import io.tablelog.enginebench.workload.Job;
-import io.tablelog.enginebench.workload.RowRange;
+import io.tablelog.enginebench.workload.SourceRow;
+import io.tablelog.enginebench.workload.StreamLoad.UpsertApi;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 
-/** Writers that append through the Java API, each with its own table handle and lease. */
+/** Streams that append or upsert through the Java API, each with its own table handle and lease. */
 record JavaWriters(Deployment deployment, List<Job> jobs) {
   private static final int WARM_UP_BATCH_COUNT = 20;
 
-  List<Consumer<Recorder>> prepareTasks() {
+  List<Consumer<Recorder>> prepareTasks() throws Exception {
     Catalog catalog = openCatalog(deployment);
     DataEngine engine = DataEngine.openEngine();
-    Table warmUpTable = catalog.loadTable(Deployment.WARM_UP_TABLE);
-    for (int batchNumber = 0; batchNumber < WARM_UP_BATCH_COUNT; batchNumber++) {
-      appendBatch(engine, warmUpTable, jobs.get(0), batchNumber);
+    Recorder.Call warmUp =
+        createCall(engine, catalog.loadTable(Deployment.WARM_UP_TABLE), jobs.get(0));
+    for (int batchNumber = 0; batchNumber < countWarmUpBatches(jobs.get(0)); batchNumber++) {
+      warmUp.prepareCall(batchNumber);
+      warmUp.runCall(batchNumber);
     }
     List<Consumer<Recorder>> tasks = new ArrayList<>();
     for (Job job : jobs) {
       Table table = catalog.loadTable(Deployment.TABLE);
-      tasks.add(
-          recorder ->
-              recorder.runBatches(
-                  job, batchNumber -> appendBatch(engine, table, job, batchNumber)));
+      tasks.add(recorder -> recorder.runBatches(job, createCall(engine, table, job)));
     }
     return tasks;
   }
@@ -42,14 +42,43 @@ record JavaWriters(Deployment deployment, List<Job> jobs) {
         .build();
   }
 
-  static RowSource createRows(RowRange range) {
-    return RowSource.ofRows(
-        LongStream.range(range.start(), range.end()).mapToObj(range::createRow).toList());
+  static List<List<Object>> createRows(List<SourceRow> rows) {
+    return rows.stream().map(SourceRow::createValues).toList();
   }
 
-  private static void appendBatch(DataEngine engine, Table table, Job job, long batchNumber) {
-    engine
-        .appendRows(table, createRows(job.getBatchRows(batchNumber)))
-        .commitBatch(BatchId.of(job.getName(), batchNumber));
+  /** The merges of several processes conflict, so many of them would delay the start. */
+  private static int countWarmUpBatches(Job job) {
+    return usesMerges(job) ? 1 : WARM_UP_BATCH_COUNT;
+  }
+
+  private static boolean usesMerges(Job job) {
+    return job.kind() == Job.Kind.UPSERT
+        && job.settings().streams().upsertApi() == UpsertApi.MERGE_ROWS;
+  }
+
+  private static Recorder.Call createCall(DataEngine engine, Table table, Job job) {
+    return new Recorder.Call() {
+      private List<List<Object>> preparedRows = List.of();
+
+      @Override
+      public void prepareCall(long batchNumber) {
+        preparedRows = createRows(job.listBatchRows(batchNumber));
+      }
+
+      @Override
+      public void runCall(long batchNumber) {
+        List<List<Object>> rows = preparedRows;
+        preparedRows = List.of();
+        BatchId batch = BatchId.of(job.getName(), batchNumber);
+        if (job.kind().isAppend()) {
+          engine.appendRows(table, RowSource.ofRows(rows)).commitBatch(batch);
+        } else if (usesMerges(job)) {
+          RowSource source = RowSource.ofRows(Columns.listNames(), rows);
+          engine.mergeRows(table, source, Columns.KEY_COLUMNS).commitBatch(batch);
+        } else {
+          ChangeBatches.upsertRows(table, rows, batch);
+        }
+      }
+    };
   }
 }

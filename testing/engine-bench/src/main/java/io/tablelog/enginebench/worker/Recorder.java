@@ -1,35 +1,53 @@
 package io.tablelog.enginebench.worker;
 
+import io.tablelog.enginebench.worker.Sample.CallId;
+import io.tablelog.enginebench.worker.Sample.QueryResult;
 import io.tablelog.enginebench.workload.Job;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Paces the calls of one process, and records their outcomes. Thread-safe. */
+/**
+ * Paces the calls of one process, and records their outcomes. The load is open loop: a call is
+ * timed from when it was due, however late it starts. Thread-safe.
+ */
 public final class Recorder {
   /** One batch of a job, or one plan. */
   public interface Call {
+    /** Runs shortly before a job's batch is due, and is timed only if it ends after that. */
+    default void prepareCall(long batchNumber) {}
+
     void runCall(long batchNumber) throws Exception;
   }
 
-  private record CallId(String jobName, long batchNumber) {}
-
   private static final Logger LOG = LoggerFactory.getLogger(Recorder.class);
   private static final Duration MAX_START_DELAY = Duration.ofSeconds(30);
+  private static final Duration PREPARATION_TIME = Duration.ofMillis(500);
+  private static final Duration TIMER_INTERVAL = Duration.ofMillis(100);
 
   private final Instant start;
   private final Duration duration;
-  private final Map<CallId, Sample> samples = new ConcurrentHashMap<>();
+  private final Set<CallId> acknowledgedCalls;
+  private final Consumer<Sample> sink;
 
-  Recorder(Instant start, Duration duration) {
+  /**
+   * Creates a recorder for a run of {@code duration} from {@code start}.
+   *
+   * @param acknowledgedCalls the batches that a killed predecessor of this process has finished
+   * @param sink takes each sample, which replaces any earlier one of the same call
+   */
+  public Recorder(
+      Instant start, Duration duration, Set<CallId> acknowledgedCalls, Consumer<Sample> sink) {
     this.start = start;
     this.duration = duration;
+    this.acknowledgedCalls = acknowledgedCalls;
+    this.sink = sink;
   }
 
   /** Returns whether no more calls become due. */
@@ -38,7 +56,7 @@ public final class Recorder {
   }
 
   /** Returns whether a dashboard would have abandoned a call that was due at {@code dueOffset}. */
-  boolean isOverdue(Duration dueOffset) {
+  public boolean isOverdue(Duration dueOffset) {
     return getElapsedTime().minus(dueOffset).compareTo(MAX_START_DELAY) > 0;
   }
 
@@ -47,6 +65,14 @@ public final class Recorder {
     while (getElapsedTime().compareTo(offset) < 0) {
       LockSupport.parkNanos(offset.minus(getElapsedTime()).toNanos());
     }
+  }
+
+  public Duration getElapsedTime() {
+    return Duration.between(start, Instant.now());
+  }
+
+  public Duration getDuration() {
+    return duration;
   }
 
   /** Records all batches of {@code job} as unfinished. */
@@ -60,7 +86,12 @@ public final class Recorder {
   public void runBatches(Job job, Call call) {
     declareBatches(job);
     for (long batchNumber = 0; batchNumber < job.getBatchCount(); batchNumber++) {
+      if (acknowledgedCalls.contains(new CallId(job.getName(), batchNumber))) {
+        continue;
+      }
       Duration dueOffset = job.getDueOffset(batchNumber);
+      waitUntil(dueOffset.minus(PREPARATION_TIME));
+      call.prepareCall(batchNumber);
       if (!timeCall(job.kind().getLabel(), job.getName(), batchNumber, dueOffset, call)
           && job.kind().isAppend()) {
         return;
@@ -71,50 +102,58 @@ public final class Recorder {
   /** Replaces the outcome of a batch. */
   public void recordBatch(Job job, long batchNumber, double latencyMs, @Nullable String error) {
     long dueOffsetMs = job.getDueOffset(batchNumber).toMillis();
-    recordSample(
-        new Sample(
-            job.kind().getLabel(), job.getName(), batchNumber, dueOffsetMs, latencyMs, error));
+    String group = job.kind().getLabel();
+    sink.accept(new Sample(group, job.getName(), batchNumber, dueOffsetMs, latencyMs, error, null));
   }
 
-  /** Records a call as unfinished, unless it has an outcome. */
-  void declareCall(String group, String jobName, long batchNumber, Duration dueOffset) {
-    samples.putIfAbsent(
-        new CallId(jobName, batchNumber),
-        new Sample(
-            group, jobName, batchNumber, dueOffset.toMillis(), Double.POSITIVE_INFINITY, null));
-  }
-
-  private void recordSample(Sample sample) {
-    samples.put(new CallId(sample.jobName(), sample.batchNumber()), sample);
+  /** Records a call as unfinished. This must precede the call. */
+  public void declareCall(String group, String jobName, long number, Duration dueOffset) {
+    if (!acknowledgedCalls.contains(new CallId(jobName, number))) {
+      sink.accept(Sample.ofFailure(group, jobName, number, dueOffset, null));
+    }
   }
 
   /** Runs a call when it is due, times it from then, and returns whether it succeeded. */
-  boolean timeCall(String group, String jobName, long batchNumber, Duration dueOffset, Call call) {
+  public boolean timeCall(
+      String group, String jobName, long number, Duration dueOffset, Call call) {
+    return timeQuery(
+        group,
+        jobName,
+        number,
+        dueOffset,
+        () -> {
+          call.runCall(number);
+          return null;
+        });
+  }
+
+  /** Like {@link #timeCall}, and also records the result. */
+  public boolean timeQuery(
+      String group,
+      String jobName,
+      long number,
+      Duration dueOffset,
+      Callable<@Nullable QueryResult> query) {
     waitUntil(dueOffset);
     try {
-      call.runCall(batchNumber);
+      QueryResult result = query.call();
       double latencyMs = getElapsedTime().minus(dueOffset).toNanos() / 1e6;
-      recordSample(new Sample(group, jobName, batchNumber, dueOffset.toMillis(), latencyMs, null));
+      sink.accept(
+          new Sample(group, jobName, number, dueOffset.toMillis(), latencyMs, null, result));
       return true;
     } catch (Exception failure) {
-      LOG.error("job={} failed in batchNumber={}", jobName, batchNumber, failure);
-      recordSample(
-          new Sample(
-              group,
-              jobName,
-              batchNumber,
-              dueOffset.toMillis(),
-              Double.POSITIVE_INFINITY,
-              failure.toString()));
+      LOG.error("job={} failed in batchNumber={}", jobName, number, failure);
+      sink.accept(Sample.ofFailure(group, jobName, number, dueOffset, failure.toString()));
       return false;
     }
   }
 
-  List<Sample> listSamples() {
-    return List.copyOf(samples.values());
-  }
-
-  private Duration getElapsedTime() {
-    return Duration.between(start, Instant.now());
+  /** Records how late a timer fires, which shows a process that lacks processor time or memory. */
+  void measureTimerLag() {
+    String name = "timer_" + ProcessHandle.current().pid();
+    waitUntil(Duration.ZERO);
+    for (long number = 0; !hasEnded(); number++) {
+      timeCall("generator_lag", name, number, getElapsedTime().plus(TIMER_INTERVAL), unused -> {});
+    }
   }
 }

@@ -1,7 +1,9 @@
 package io.tablelog.enginebench.worker;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.tablelog.enginebench.workload.DayTotals;
 import java.io.Serializable;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param dueOffsetMs when the call was due, from the start of the run
  * @param latencyMs infinite for a call that failed, did not finish or never started
  * @param error the message of a failure
+ * @param queryResult the result of a successful dashboard query
  */
 public record Sample(
     String group,
@@ -18,8 +21,45 @@ public record Sample(
     long batchNumber,
     long dueOffsetMs,
     double latencyMs,
-    @Nullable String error)
+    @Nullable String error,
+    @Nullable QueryResult queryResult)
     implements Serializable {
+  /** Starts the groups of the dashboard queries that run beside the jobs. */
+  public static final String QUERY_GROUP_PREFIX = "query_";
+
+  /** Identifies a call within its process. */
+  public record CallId(String jobName, long batchNumber) implements Serializable {}
+
+  /** A query's answer, the data files that it read, and all of its storage requests. */
+  public record QueryResult(DayTotals totals, long fileCount, long requestCount)
+      implements Serializable {}
+
+  /** Returns the sample of a call that has failed, or is unfinished if {@code error} is null. */
+  public static Sample ofFailure(
+      String group, String jobName, long batchNumber, Duration dueOffset, @Nullable String error) {
+    return new Sample(
+        group, jobName, batchNumber, dueOffset.toMillis(), Double.POSITIVE_INFINITY, error, null);
+  }
+
+  @JsonIgnore
+  public CallId getCallId() {
+    return new CallId(jobName, batchNumber);
+  }
+
+  @JsonIgnore
+  public double getEndOffsetMs() {
+    return dueOffsetMs + latencyMs;
+  }
+
+  /** Returns whether the call was due and unfinished at some time between the two offsets. */
+  public boolean overlapsInterval(long startOffsetMs, long endOffsetMs) {
+    return dueOffsetMs <= endOffsetMs && getEndOffsetMs() >= startOffsetMs;
+  }
+
+  Sample withGroup(String newGroup) {
+    return new Sample(newGroup, jobName, batchNumber, dueOffsetMs, latencyMs, error, queryResult);
+  }
+
   @JsonIgnore
   public boolean isSuccessful() {
     return Double.isFinite(latencyMs);

@@ -1,20 +1,23 @@
 package io.tablelog.enginebench.worker;
 
+import io.tablelog.enginebench.workload.Settings;
+import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The other end of a {@link WorkerProcess}. */
 public final class WorkerMain {
-  /** How long calls may still finish after the last one was due. */
-  private static final Duration GRACE_PERIOD = Duration.ofMinutes(2);
-
   private WorkerMain() {}
 
   public static void main(String[] arguments) {
@@ -38,13 +41,30 @@ public final class WorkerMain {
     output.flush();
 
     Instant start = (Instant) input.readObject();
-    Duration duration = (Duration) input.readObject();
-    Recorder recorder = new Recorder(start, duration);
+    Settings settings = (Settings) input.readObject();
+    Set<Sample.CallId> acknowledgedCalls = Set.of((Sample.CallId[]) input.readObject());
+    Recorder recorder =
+        new Recorder(
+            start, settings.duration(), acknowledgedCalls, sample -> sendSample(output, sample));
     ExecutorService threads = Executors.newCachedThreadPool();
     tasks.forEach(task -> threads.execute(() -> task.accept(recorder)));
     threads.shutdown();
-    threads.awaitTermination(duration.plus(GRACE_PERIOD).toMillis(), TimeUnit.MILLISECONDS);
-    output.writeObject(recorder.listSamples().toArray(Sample[]::new));
-    output.flush();
+    new Thread(recorder::measureTimerLag).start();
+    Duration timeout =
+        settings.duration().plus(settings.gracePeriod()).minus(recorder.getElapsedTime());
+    threads.awaitTermination(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    sendSample(output, null);
+    // The parent reads this process's processor time before it ends the process.
+    System.in.transferTo(OutputStream.nullOutputStream());
+  }
+
+  /** Sends a sample at once, so that a kill does not lose it. Null ends the samples. */
+  private static synchronized void sendSample(ObjectOutputStream output, @Nullable Sample sample) {
+    try {
+      output.writeObject(sample);
+      output.flush();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 }

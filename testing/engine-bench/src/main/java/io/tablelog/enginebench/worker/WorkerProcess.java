@@ -1,5 +1,7 @@
 package io.tablelog.enginebench.worker;
 
+import io.tablelog.enginebench.worker.Sample.CallId;
+import io.tablelog.enginebench.workload.Settings;
 import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
@@ -9,20 +11,30 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** A JVM that runs one assignment. Messages are serialized objects on its standard streams. */
 public final class WorkerProcess implements AutoCloseable {
+  private record Outage(long startOffsetMs, long endOffsetMs) {}
+
+  private final Assignment assignment;
+  private final ProcessBuilder builder;
   private final Path logFile;
-  private final Process process;
-  private final ObjectOutputStream requests;
-  private final ObjectInputStream responses;
+  private final Map<CallId, Sample> samples = new HashMap<>();
+  private final List<Outage> outages = new ArrayList<>();
+  private Process process;
+  private ObjectOutputStream requests;
+  private ObjectInputStream responses;
+  private Thread sampleReader;
+  private boolean hasFinished;
 
   /** Starts a JVM with this one's options, which keeps its files in {@code directory}. */
   public WorkerProcess(
       Assignment assignment, String classPath, Map<String, String> environment, Path directory)
       throws IOException {
+    this.assignment = assignment;
     logFile = Files.createDirectories(directory).resolve("worker.log");
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -30,14 +42,21 @@ public final class WorkerProcess implements AutoCloseable {
     command.add("-Xmx" + assignment.getHeapGibibytes() + "g");
     command.addAll(List.of("-Xlog:disable", "-Djava.io.tmpdir=" + directory));
     command.addAll(List.of("-cp", classPath, WorkerMain.class.getName()));
-    ProcessBuilder builder =
-        new ProcessBuilder(command).directory(directory.toFile()).redirectError(logFile.toFile());
+    builder =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectError(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
     builder.environment().putAll(environment);
+    startProcess();
+  }
+
+  private void startProcess() throws IOException {
     process = builder.start();
     requests = new ObjectOutputStream(process.getOutputStream());
     requests.writeObject(assignment);
     requests.flush();
     responses = new ObjectInputStream(process.getInputStream());
+    sampleReader = new Thread(this::collectSamples);
   }
 
   /** Returns when the assignment's tasks are prepared. */
@@ -49,26 +68,71 @@ public final class WorkerProcess implements AutoCloseable {
     }
   }
 
-  public void startTasks(Instant start, Duration duration) throws IOException {
+  public void startTasks(Instant start, Settings settings) throws IOException {
     requests.writeObject(start);
-    requests.writeObject(duration);
+    requests.writeObject(settings);
+    requests.writeObject(
+        samples.values().stream()
+            .filter(Sample::isSuccessful)
+            .map(Sample::getCallId)
+            .toArray(CallId[]::new));
     requests.flush();
+    sampleReader.start();
   }
 
-  /** Waits for the end of the run. */
-  public List<Sample> readSamples() throws IOException {
+  /** After {@link #close}, starts a new JVM, which reruns every unacknowledged batch. */
+  public void restartTasks(Instant start, Settings settings)
+      throws IOException, InterruptedException {
+    sampleReader.join();
+    startProcess();
+    waitUntilReady();
+    startTasks(start, settings);
+  }
+
+  /** Waits for the end of the run. An early exit of the process is a failed sample. */
+  public List<Sample> readSamples() throws InterruptedException {
+    sampleReader.join();
+    List<Sample> result = new ArrayList<>(samples.values());
+    result.replaceAll(
+        sample -> overlapsOutage(sample) ? sample.withGroup("faulted_" + sample.group()) : sample);
+    if (!hasFinished) {
+      String error = "A worker exited early; see " + logFile;
+      result.add(Sample.ofFailure("worker", "worker", 0, Duration.ZERO, error));
+    }
+    return result;
+  }
+
+  /** Moves the calls that waited for this process's own outage to separate groups. */
+  public void recordOutage(long startOffsetMs, long endOffsetMs) {
+    outages.add(new Outage(startOffsetMs, endOffsetMs));
+  }
+
+  private boolean overlapsOutage(Sample sample) {
+    return outages.stream()
+        .anyMatch(outage -> sample.overlapsInterval(outage.startOffsetMs(), outage.endOffsetMs()));
+  }
+
+  private void collectSamples() {
     try {
-      return List.of((Sample[]) responses.readObject());
-    } catch (IOException | ClassNotFoundException failure) {
-      throw new IOException("A worker reported no samples; see " + logFile, failure);
+      while (responses.readObject() instanceof Sample sample) {
+        samples.put(sample.getCallId(), sample);
+      }
+      hasFinished = true;
+    } catch (IOException | ClassNotFoundException exit) {
+      hasFinished = false;
     }
   }
 
+  public ProcessHandle getHandle() {
+    return process.toHandle();
+  }
+
   /** Sends the signal with {@code name}, such as STOP or CONT. */
-  public void sendSignal(String name) throws IOException, InterruptedException {
-    String command = "kill -%s %d".formatted(name, process.pid());
+  public static void sendSignal(ProcessHandle target, String name)
+      throws IOException, InterruptedException {
+    String command = "kill -%s %d".formatted(name, target.pid());
     if (new ProcessBuilder("sh", "-c", command).inheritIO().start().waitFor() != 0) {
-      throw new IOException("A worker did not receive signal=" + name + "; see " + logFile);
+      throw new IOException("pid=%d did not receive signal=%s".formatted(target.pid(), name));
     }
   }
 
@@ -82,7 +146,9 @@ public final class WorkerProcess implements AutoCloseable {
   @Override
   public void close() {
     List<ProcessHandle> children = process.children().toList();
-    process.destroyForcibly().onExit().join();
+    // Process.destroyForcibly would discard the samples that are still in the pipe.
+    getHandle().destroyForcibly();
+    getHandle().onExit().join();
     children.forEach(ProcessHandle::destroyForcibly);
   }
 }

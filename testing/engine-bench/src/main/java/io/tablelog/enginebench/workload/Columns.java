@@ -10,8 +10,11 @@ import java.util.stream.IntStream;
 /**
  * The table's 30 columns: the key {@code user_id}, the partition {@code day}, a {@code revision}
  * that each update increments, a {@code seed}, and 26 payload columns that derive from the seed.
+ * The revisions that a writer appends increase as event times do.
  */
 public final class Columns {
+  public static final List<String> KEY_COLUMNS = List.of("day", "user_id");
+
   /** A prime. Seeds are below it, so that no product overflows. */
   static final long SEED_COUNT = Integer.MAX_VALUE;
 
@@ -43,9 +46,16 @@ public final class Columns {
     return joinPayload(", ", column -> column.sql() + " AS " + column.name());
   }
 
-  static List<Object> createRow(long userId, int day, long seed) {
-    List<Object> values = new ArrayList<>(List.of(userId, day, 0L, seed));
-    PAYLOAD.forEach(column -> values.add(column.function().apply(seed)));
+  public static List<String> listNames() {
+    List<String> names = new ArrayList<>(List.of("user_id", "day", "revision", "seed"));
+    PAYLOAD.forEach(column -> names.add(column.name()));
+    return names;
+  }
+
+  static List<Object> createValues(SourceRow row) {
+    List<Object> values =
+        new ArrayList<>(List.of(row.userId(), row.day(), row.revision(), row.seed()));
+    PAYLOAD.forEach(column -> values.add(column.function().apply(row.seed())));
     return values;
   }
 

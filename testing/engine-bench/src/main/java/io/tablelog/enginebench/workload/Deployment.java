@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.Serializable;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -11,10 +13,14 @@ import java.util.Map;
  *
  * @param environment the {@code AWS_*} and {@code TABLELOG_*} variables of a client
  * @param peerLocation the directory or {@code s3://} prefix of the Delta and Iceberg tables
+ * @param restEndpoints the Iceberg REST catalog of each table server
  * @param directory the local directory of the run
  */
 public record Deployment(
-    Map<String, String> environment, String peerLocation, String restEndpoint, String directory)
+    Map<String, String> environment,
+    String peerLocation,
+    List<String> restEndpoints,
+    String directory)
     implements Serializable {
   public static final String TABLE = "user_tags";
 
@@ -26,8 +32,16 @@ public record Deployment(
     return new Deployment(
         Map.of("TABLELOG_WAREHOUSE", directory + "/warehouse"),
         directory + "/peers",
-        "",
+        List.of(),
         directory.toString());
+  }
+
+  /** Returns a copy whose clients send their storage requests to {@code endpoint}. */
+  public Deployment withStorageEndpoint(String endpoint) {
+    Map<String, String> variables = new HashMap<>(environment);
+    variables.put("AWS_ENDPOINT_URL", endpoint);
+    variables.put("TABLELOG_S3_ENDPOINTS", endpoint);
+    return new Deployment(variables, peerLocation, restEndpoints, directory);
   }
 
   public String getTablelogWarehouse() {

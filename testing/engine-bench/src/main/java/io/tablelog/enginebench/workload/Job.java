@@ -2,7 +2,10 @@ package io.tablelog.enginebench.workload;
 
 import java.io.Serializable;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
@@ -11,12 +14,9 @@ import java.util.SplittableRandom;
  * @param index the job's position in {@link Settings#listJobs}
  */
 public record Job(Settings settings, Kind kind, int index) implements Serializable {
-  public static final int ROWS_PER_APPEND = 200;
-
-  private static final Duration STREAM_INTERVAL = Duration.ofSeconds(10);
-  private static final Duration DELETE_INTERVAL = Duration.ofSeconds(20);
-  private static final int ROWS_PER_UPSERT = 1000;
-  private static final int STREAMED_DAY_COUNT = 8;
+  private static final Duration STREAM_MERGE_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration STATEMENT_INTERVAL = Duration.ofSeconds(20);
+  private static final int ROWS_PER_SMALL_STATEMENT = 1000;
 
   /** A prime, so that a writer's keys spread over its day. */
   private static final int APPEND_STRIDE = 7919;
@@ -26,19 +26,39 @@ public record Job(Settings settings, Kind kind, int index) implements Serializab
     JAVA_WRITER,
     SPARK_STREAM,
     FLINK_STREAM,
+    /** Replaces the rows of skewed keys through the Java API. */
+    UPSERT,
     /** Upserts 1% of the keys of every day. */
     MERGE,
-    /** Upserts 1,000 keys of the busiest day, in {@code foreachBatch}. */
+    /** Upserts 1,000 keys of the hot day, in {@code foreachBatch}. */
     STREAM_MERGE,
     /** Upserts 1,000 keys, spread over all days. */
     SCATTERED_MERGE,
     /** Upserts 2.5% of the keys of every day, once. */
     LONG_MERGE,
     /** Deletes one user that the first writer has appended, without naming the day. */
-    DELETE;
+    DELETE,
+    /**
+     * For 1,000 keys of the hot day, closes each current row and inserts its successor. A closed
+     * row has a negative revision.
+     */
+    TYPE_2_MERGE,
+    /** Upserts those of 1,000 keys whose event time is above the hot day's highest revision. */
+    INCREMENTAL_MERGE,
+    /** Inserts those of 1,000 keys that the hot day lacks. */
+    INSERT_MISSING;
 
     public boolean isAppend() {
       return this == JAVA_WRITER || this == SPARK_STREAM || this == FLINK_STREAM;
+    }
+
+    public boolean isStatement() {
+      return !isAppend() && this != UPSERT;
+    }
+
+    /** Returns whether the engine, and not {@link Job#getDueOffset}, decides when batches start. */
+    public boolean isTriggeredByEngine() {
+      return this == SPARK_STREAM || this == FLINK_STREAM || this == STREAM_MERGE;
     }
 
     public String getLabel() {
@@ -54,20 +74,21 @@ public record Job(Settings settings, Kind kind, int index) implements Serializab
   /** Returns the time between batches. A batch that is due early waits for its predecessor. */
   public Duration getInterval() {
     return switch (kind) {
+      case JAVA_WRITER, SPARK_STREAM, FLINK_STREAM, UPSERT -> settings.streams().interval();
       case MERGE -> settings.mergeInterval();
       case LONG_MERGE -> settings.duration();
-      case DELETE -> DELETE_INTERVAL;
-      default -> STREAM_INTERVAL;
+      case STREAM_MERGE, SCATTERED_MERGE -> STREAM_MERGE_INTERVAL;
+      case DELETE, TYPE_2_MERGE, INCREMENTAL_MERGE, INSERT_MISSING -> STATEMENT_INTERVAL;
     };
   }
 
   public long getBatchCount() {
-    return Math.max(1, settings.duration().dividedBy(getInterval()));
+    return Math.max(1, settings.duration().toMillis() / getInterval().toMillis());
   }
 
-  /** Returns when the first batch is due. Appends spread evenly, and the merges overlap. */
+  /** Returns when the first batch is due. Streams spread evenly, and the large merges overlap. */
   public Duration getPhase() {
-    long periodMs = STREAM_INTERVAL.toMillis();
+    long periodMs = settings.streams().interval().toMillis();
     return Duration.ofMillis(
         kind == Kind.MERGE ? periodMs : new SplittableRandom(~index).nextLong(periodMs));
   }
@@ -77,35 +98,86 @@ public record Job(Settings settings, Kind kind, int index) implements Serializab
     return getPhase().plus(getInterval().multipliedBy(batchNumber));
   }
 
+  /** Returns the number of rows in this writer's first {@code batchCount} batches. */
+  public long countAppendedRows(long batchCount) {
+    StreamLoad streams = settings.streams();
+    long peakStart = getBatchCount() / 3;
+    long peakEnd = kind == Kind.JAVA_WRITER ? getBatchCount() * 2 / 3 : peakStart;
+    long peakBatchCount = Math.max(0, Math.min(batchCount, peakEnd) - peakStart);
+    return (batchCount + peakBatchCount * (streams.peakFactor() - 1)) * streams.rowsPerAppend();
+  }
+
   /** Returns rows {@code start} to {@code end}, exclusive, of all that this writer appends. */
   public RowRange getAppendedRows(long start, long end) {
+    int keyCount = Math.max(settings.getKeysPerDay(), settings.streams().appendKeyCount());
+    return getAppendedRows(keyCount, start, end);
+  }
+
+  private RowRange getAppendedRows(int keyCount, long start, long end) {
     SplittableRandom random = new SplittableRandom(index);
-    // Half of the writers use day 0.
-    int dayCount = Math.min(STREAMED_DAY_COUNT, settings.dayCount());
-    int day = (int) (dayCount * Math.pow(random.nextDouble(), 3));
-    int offset = random.nextInt(settings.getKeysPerDay());
-    return new RowRange(settings, day, 1, offset, APPEND_STRIDE, index + 1L, start, end);
+    int day = index == 0 ? StreamLoad.HOT_DAY : settings.streams().drawDay(random);
+    RowRange.Keys keys = new RowRange.Keys(random.nextInt(keyCount), APPEND_STRIDE, keyCount);
+    return new RowRange(settings, day, 1, keys, /* revisionStep= */ 1, index + 1L, start, end);
+  }
+
+  /**
+   * Returns the difference between the event times of two successive source rows of an incremental
+   * merge. By the end of the run, the writers' revisions exceed those of half of the rows.
+   */
+  public long getEventTimeStep() {
+    Job writer = new Job(settings, Kind.JAVA_WRITER, 0);
+    return 1 + 2 * writer.countAppendedRows(writer.getBatchCount()) / ROWS_PER_SMALL_STATEMENT;
   }
 
   /** Returns the rows that a batch appends or upserts, or whose key it deletes. */
+  public List<SourceRow> listBatchRows(long batchNumber) {
+    return kind == Kind.UPSERT ? drawRows(batchNumber) : getBatchRows(batchNumber).listRows();
+  }
+
+  /** Like {@link #listBatchRows}, for every kind but {@link Kind#UPSERT}. */
   public RowRange getBatchRows(long batchNumber) {
     return switch (kind) {
       case JAVA_WRITER, SPARK_STREAM, FLINK_STREAM ->
-          getAppendedRows(batchNumber * ROWS_PER_APPEND, (batchNumber + 1) * ROWS_PER_APPEND);
+          getAppendedRows(countAppendedRows(batchNumber), countAppendedRows(batchNumber + 1));
       case MERGE -> sampleKeys(batchNumber, settings.dayCount(), settings.rowCount() / 100);
       case LONG_MERGE -> sampleKeys(batchNumber, settings.dayCount(), settings.rowCount() / 40);
-      case STREAM_MERGE -> sampleKeys(batchNumber, 1, ROWS_PER_UPSERT);
-      case SCATTERED_MERGE -> sampleKeys(batchNumber, settings.dayCount(), ROWS_PER_UPSERT);
+      case STREAM_MERGE, TYPE_2_MERGE, INCREMENTAL_MERGE, INSERT_MISSING ->
+          sampleKeys(batchNumber, 1, ROWS_PER_SMALL_STATEMENT);
+      case SCATTERED_MERGE ->
+          sampleKeys(batchNumber, settings.dayCount(), ROWS_PER_SMALL_STATEMENT);
       case DELETE ->
-          new Job(settings, Kind.JAVA_WRITER, 0).getAppendedRows(batchNumber, batchNumber + 1);
+          new Job(settings, Kind.JAVA_WRITER, 0)
+              .getAppendedRows(settings.getKeysPerDay(), batchNumber, batchNumber + 1);
+      case UPSERT -> throw new IllegalStateException("The keys of kind=UPSERT are not a range");
     };
   }
 
-  /** Returns distinct, evenly spaced keys. Two batches have the same keys one time in four. */
+  /** Returns distinct, evenly spaced keys. Two merges have the same keys one time in four. */
   private RowRange sampleKeys(long batchNumber, int dayCount, long rowCount) {
-    long salt = (batchNumber + 1) * 10_000 + index;
-    int stride = (int) (settings.getKeysPerDay() / (rowCount / dayCount + 1));
-    int offset = new SplittableRandom(salt).nextInt(4);
-    return new RowRange(settings, 0, dayCount, offset, stride, salt, 0, rowCount);
+    long salt = getSalt(batchNumber);
+    int keyCount = settings.getKeysPerDay();
+    int stride = (int) (keyCount / (rowCount / dayCount + 1));
+    int offset = new SplittableRandom(salt).nextInt(kind == Kind.INSERT_MISSING ? keyCount : 4);
+    RowRange.Keys keys = new RowRange.Keys(offset, stride, keyCount);
+    return new RowRange(settings, 0, dayCount, keys, /* revisionStep= */ 0, salt, 0, rowCount);
+  }
+
+  /** Returns rows with distinct keys, drawn from the distribution that all upsert streams share. */
+  private List<SourceRow> drawRows(long batchNumber) {
+    StreamLoad streams = settings.streams();
+    SplittableRandom random = new SplittableRandom(getSalt(batchNumber));
+    Map<Long, SourceRow> rows = new LinkedHashMap<>();
+    while (rows.size() < streams.rowsPerUpsert()) {
+      int day = streams.drawDay(random);
+      int keyIndex = streams.drawKeyIndex(random, settings.getKeysPerDay());
+      long userId = RowRange.computeUserId(settings, day, keyIndex);
+      long seed = random.nextLong(Columns.SEED_COUNT);
+      rows.put(userId, new SourceRow(day, keyIndex, userId, 0, seed));
+    }
+    return List.copyOf(rows.values());
+  }
+
+  private long getSalt(long batchNumber) {
+    return (batchNumber + 1) * 10_000 + index;
   }
 }

@@ -2,20 +2,22 @@ package io.tablelog.enginebench.workload;
 
 import java.io.Serializable;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * Generated rows, numbered from {@code start} to {@code end}, exclusive. They cycle through {@code
- * dayCount} days, and take every {@code stride}-th key of each. The methods here and {@link
- * #formatQuery} compute the same values, in Java and in SQL.
+ * dayCount} days, and take the same keys of each. The methods here and {@link #formatQuery} compute
+ * the same values, in Java and in SQL.
  *
+ * @param revisionStep a row's revision is its number times this value
  * @param salt distinguishes the payloads of different batches
  */
 public record RowRange(
     Settings settings,
     int firstDay,
     int dayCount,
-    int offset,
-    int stride,
+    Keys keys,
+    int revisionStep,
     long salt,
     long start,
     long end)
@@ -26,32 +28,32 @@ public record RowRange(
   private static final long USER_ID_COUNT = 1L << 32;
   private static final long SALT_FACTOR = 1_000_003;
 
+  /** With more keys, the product that gives a user id overflows. */
+  static final long MAX_KEY_COUNT = Long.MAX_VALUE / USER_ID_FACTOR;
+
+  /** Every {@code stride}-th key index from {@code offset}, modulo {@code keyCount}. */
+  public record Keys(int offset, int stride, int keyCount) implements Serializable {}
+
   /** Returns the rows that {@code day} has before the jobs start. */
   public static RowRange ofLoadedDay(Settings settings, int day) {
-    return new RowRange(settings, day, 1, 0, 1, 0, 0, settings.getLoadedRowsPerDay());
+    Keys keys = new Keys(0, 1, settings.getKeysPerDay());
+    return new RowRange(settings, day, 1, keys, 0, 0, 0, settings.getLoadedRowsPerDay());
   }
 
-  public int getDay(long number) {
-    return firstDay + (int) (number % dayCount);
+  static long computeUserId(Settings settings, int day, int keyIndex) {
+    return ((long) keyIndex * settings.dayCount() + day) * USER_ID_FACTOR % USER_ID_COUNT;
   }
 
-  /** Returns the index of the row's key among the keys of its day. */
-  public int getKeyIndex(long number) {
-    return (int) ((offset + number / dayCount * stride) % settings.getKeysPerDay());
+  public SourceRow getRow(long number) {
+    int day = firstDay + (int) (number % dayCount);
+    int keyIndex = (int) ((keys.offset() + number / dayCount * keys.stride()) % keys.keyCount());
+    long userId = computeUserId(settings, day, keyIndex);
+    long seed = (userId + number + salt * SALT_FACTOR) % Columns.SEED_COUNT;
+    return new SourceRow(day, keyIndex, userId, number * revisionStep, seed);
   }
 
-  public long getUserId(long number) {
-    long key = (long) getKeyIndex(number) * settings.dayCount() + getDay(number);
-    return key * USER_ID_FACTOR % USER_ID_COUNT;
-  }
-
-  public long getSeed(long number) {
-    return (getUserId(number) + number + salt * SALT_FACTOR) % Columns.SEED_COUNT;
-  }
-
-  /** Returns the values of all columns. */
-  public List<Object> createRow(long number) {
-    return Columns.createRow(getUserId(number), getDay(number), getSeed(number));
+  public List<SourceRow> listRows() {
+    return LongStream.range(start, end).mapToObj(this::getRow).toList();
   }
 
   /** Returns a query for these rows. */
@@ -62,20 +64,21 @@ public record RowRange(
   /** Returns a query for the rows whose numbers are the column {@code id} of {@code relation}. */
   public String formatQuery(String relation) {
     return """
-        SELECT user_id, day, 0L AS revision, seed, %s FROM (
-          SELECT CAST(%d + id %% %d AS INT) AS day,
+        SELECT user_id, day, id * %d AS revision, seed, %s FROM (
+          SELECT id, CAST(%d + id %% %d AS INT) AS day,
             ((%d + id DIV %d * %d) %% %d * %d + day) * %d %% %d AS user_id,
             (user_id + id + %d) %% %d AS seed
           FROM %s)
         """
         .formatted(
+            revisionStep,
             Columns.formatPayload(),
             firstDay,
             dayCount,
-            offset,
+            keys.offset(),
             dayCount,
-            stride,
-            settings.getKeysPerDay(),
+            keys.stride(),
+            keys.keyCount(),
             settings.dayCount(),
             USER_ID_FACTOR,
             USER_ID_COUNT,

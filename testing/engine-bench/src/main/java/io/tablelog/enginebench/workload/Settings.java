@@ -6,26 +6,30 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The size of a run.
+ * The table, and the jobs that change it.
  *
- * @param writerCount the number of appending jobs, in all engines together
+ * @param gracePeriod how long calls may still finish after {@code duration}
  * @param threadCount the number of task threads of each Spark application
  * @param mergeInterval the time between the batches of a large merge job
- * @param runsStatements whether any merge or delete job runs
+ * @param statementKinds one element for each job that runs SQL statements
  */
 public record Settings(
     long rowCount,
     int dayCount,
-    int writerCount,
-    int plansPerSecond,
+    StreamLoad streams,
     Duration duration,
+    Duration gracePeriod,
     int threadCount,
     Duration mergeInterval,
-    boolean runsStatements)
+    List<Job.Kind> statementKinds)
     implements Serializable {
-  private static final int MERGE_COUNT = 3;
   private static final int WRITERS_PER_SPARK_STREAM = 50;
   private static final int WRITERS_PER_FLINK_STREAM = 100;
+
+  /** Each engine's streams share one process, so further writers use the Java API. */
+  private static final int MAX_MIXED_WRITER_COUNT = 300;
+
+  private static final int MIN_MIXED_WRITER_COUNT = 3;
 
   public Settings {
     if (dayCount < 1 || rowCount % dayCount != 0 || rowCount / dayCount < 1000) {
@@ -33,13 +37,21 @@ public record Settings(
           "rowCount=%d must be a multiple of dayCount=%d, with at least 1000 rows in each day"
               .formatted(rowCount, dayCount));
     }
-    if (writerCount < 3
-        || plansPerSecond < 1
-        || duration.toSeconds() < 1
-        || threadCount < 1
-        || mergeInterval.toSeconds() < 1) {
+    if (duration.toSeconds() < 1 || threadCount < 1 || mergeInterval.toSeconds() < 1) {
       throw new IllegalArgumentException(
-          "A run needs at least 3 writers, 1 plan a second and 1 thread, and times of at least 1 second");
+          "duration, threadCount and mergeInterval must be positive");
+    }
+    if (streams.upserterCount() > 0 && streams.rowsPerUpsert() > rowCount / dayCount) {
+      throw new IllegalArgumentException(
+          "rowsPerUpsert=%d exceeds the rows of a day".formatted(streams.rowsPerUpsert()));
+    }
+    long keyCount = Math.max(rowCount + rowCount / 10, (long) streams.appendKeyCount() * dayCount);
+    if (keyCount > RowRange.MAX_KEY_COUNT) {
+      throw new IllegalArgumentException(
+          "keyCount=%d exceeds %d".formatted(keyCount, RowRange.MAX_KEY_COUNT));
+    }
+    if (!statementKinds.stream().allMatch(Job.Kind::isStatement)) {
+      throw new IllegalArgumentException("statementKinds=" + statementKinds + " names a stream");
     }
   }
 
@@ -48,25 +60,27 @@ public record Settings(
     return Math.toIntExact(rowCount / dayCount);
   }
 
-  /** Returns how many keys the jobs use in each day. One in eleven has no loaded row. */
+  /** Returns how many keys of each day are updated or deleted. One in eleven has no loaded row. */
   public int getKeysPerDay() {
     return getLoadedRowsPerDay() + getLoadedRowsPerDay() / 10;
   }
 
   /** Returns all jobs that change rows. */
   public List<Job> listJobs() {
-    int sparkCount = Math.max(1, writerCount / WRITERS_PER_SPARK_STREAM);
-    int flinkCount = Math.max(1, writerCount / WRITERS_PER_FLINK_STREAM);
+    int sparkCount = countEngineStreams(WRITERS_PER_SPARK_STREAM);
+    int flinkCount = countEngineStreams(WRITERS_PER_FLINK_STREAM);
     List<Job> jobs = new ArrayList<>();
-    addJobs(jobs, Job.Kind.JAVA_WRITER, writerCount - sparkCount - flinkCount);
+    addJobs(jobs, Job.Kind.JAVA_WRITER, streams.writerCount() - sparkCount - flinkCount);
     addJobs(jobs, Job.Kind.SPARK_STREAM, sparkCount);
     addJobs(jobs, Job.Kind.FLINK_STREAM, flinkCount);
-    if (runsStatements) {
-      addJobs(jobs, Job.Kind.MERGE, MERGE_COUNT);
-      addJobs(jobs, Job.Kind.STREAM_MERGE, 1);
-      addJobs(jobs, Job.Kind.DELETE, 1);
-    }
+    addJobs(jobs, Job.Kind.UPSERT, streams.upserterCount());
+    statementKinds.forEach(kind -> addJobs(jobs, kind, 1));
     return jobs;
+  }
+
+  private int countEngineStreams(int writersPerStream) {
+    int writerCount = Math.min(streams.writerCount(), MAX_MIXED_WRITER_COUNT);
+    return writerCount < MIN_MIXED_WRITER_COUNT ? 0 : Math.max(1, writerCount / writersPerStream);
   }
 
   private void addJobs(List<Job> jobs, Job.Kind kind, int count) {

@@ -6,19 +6,31 @@ import com.google.common.collect.Lists;
 import io.tablelog.enginebench.worker.Sample;
 import io.tablelog.enginebench.workload.Job;
 import io.tablelog.enginebench.workload.Settings;
-import java.time.Duration;
+import io.tablelog.enginebench.workload.StreamLoad.UpsertApi;
+import io.tablelog.enginebench.workload.TestSettings;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class HistoryCheckTest {
   private final Settings settings =
-      new Settings(4000, 2, 5, 1, Duration.ofSeconds(10), 1, Duration.ofMinutes(1), true);
+      TestSettings.createSettings(
+          10,
+          UpsertApi.CHANGE_BATCH,
+          Job.Kind.MERGE,
+          Job.Kind.MERGE,
+          Job.Kind.STREAM_MERGE,
+          Job.Kind.TYPE_2_MERGE,
+          Job.Kind.INCREMENTAL_MERGE,
+          Job.Kind.INSERT_MISSING,
+          Job.Kind.DELETE);
   private final List<Sample> samples =
-      Lists.transform(settings.listJobs(), job -> new Sample("any", job.getName(), 0, 0, 1, null));
+      Lists.transform(
+          settings.listJobs(), job -> new Sample("any", job.getName(), 0, 0, 1, null, null));
   private final List<Commit> history =
       Lists.transform(
-          settings.listJobs(), job -> new Commit(job.getName(), 0, 0, Job.ROWS_PER_APPEND, 1));
+          settings.listJobs(),
+          job -> new Commit(job.index(), job.getName(), 0, 0, TestSettings.ROWS_PER_APPEND, 1));
 
   @Test
   void acceptsTheRowsOfTheHistory() {
@@ -52,8 +64,9 @@ class HistoryCheckTest {
   }
 
   private List<String> findViolations(List<Commit> reported, List<Commit> executed) {
-    SerialExecution execution = new SerialExecution(settings);
-    execution.applyHistory(settings.listJobs(), executed);
-    return HistoryCheck.findViolations(settings, samples, reported, execution.computeDigest());
+    List<Job> jobs = settings.listJobs();
+    RowDigest digest = SerialExecution.executeHistory(jobs, executed).computeDigest();
+    return HistoryCheck.findViolations(
+        jobs, samples, reported, SerialExecution.executeHistory(jobs, reported), digest);
   }
 }

@@ -1,0 +1,20 @@
+package io.tablelog.enginebench;
+
+/** A failure of processes that the benchmark has started. */
+enum Fault {
+  /** Affects each server in turn, so that one outage is that of the table's committer. */
+  KILL_SERVER,
+  PAUSE_SERVER,
+  /** Affects the first process of the upsert streams, and so its sequencer. */
+  KILL_UPSERTER,
+  PAUSE_UPSERTER,
+  /** Affects a third of the servers, of the writer processes and of the upsert processes. */
+  KILL_THIRD,
+  PAUSE_THIRD,
+  /** Kills all servers, and starts them again at once. */
+  RESTART_SERVERS;
+
+  boolean isPause() {
+    return this == PAUSE_SERVER || this == PAUSE_UPSERTER || this == PAUSE_THIRD;
+  }
+}

@@ -1,0 +1,107 @@
+package io.tablelog.enginebench;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The text form of a scenario's report, which fits on one screen. */
+final class ReportSummary {
+  static final int MAX_LENGTH = 1790;
+  private static final int MAX_MESSAGE_LENGTH = 140;
+  private static final int MAX_VIOLATION_COUNT = 4;
+
+  private ReportSummary() {}
+
+  static String formatSummary(ScenarioReport report) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "valid=%s violations=%d rows=%d upsert_api=%s"
+            .formatted(
+                report.valid(), report.violations().size(), report.rowCount(), report.upsertApi()));
+    lines.add("p50/p99/max ms:");
+    addLatencies(lines, "batch", report.batch());
+    report.groups().forEach((group, summary) -> addLatencies(lines, group, summary));
+    addLatencies(lines, "freshness", report.freshness());
+    report
+        .queries()
+        .forEach(
+            (group, cost) ->
+                lines.add(
+                    "%s p50/max: files %d/%d requests %d/%d"
+                        .formatted(
+                            group,
+                            cost.medianFileCount(),
+                            cost.maxFileCount(),
+                            cost.medianRequestCount(),
+                            cost.maxRequestCount())));
+    report.faults().forEach(effect -> lines.add(formatFault(effect)));
+    lines.add(
+        "peak files: "
+            + report.periods().stream().map(ScenarioReport.Period::peakFileCount).toList());
+    addUsage(lines, report.usage());
+    report.violations().stream()
+        .limit(MAX_VIOLATION_COUNT)
+        .forEach(violation -> lines.add(formatMessage(violation)));
+    report.errors().forEach((group, error) -> lines.add(formatMessage(group + ": " + error)));
+    return Ascii.truncate(String.join("\n", lines), MAX_LENGTH, "...");
+  }
+
+  private static void addLatencies(List<String> lines, String name, LatencySummary summary) {
+    if (summary.count() > 0) {
+      lines.add(
+          "%s %s/%s/%s n=%d%s"
+              .formatted(
+                  name,
+                  formatLatency(summary.p50Ms()),
+                  formatLatency(summary.p99Ms()),
+                  formatLatency(summary.maxMs()),
+                  summary.count(),
+                  summary.failedCount() == 0 ? "" : " failed=" + summary.failedCount()));
+    }
+  }
+
+  private static void addUsage(List<String> lines, ResourceUsage usage) {
+    lines.add(
+        "requests/s: %s $%d/month"
+            .formatted(formatRates(usage.requestsPerSecond()), usage.getDollarsPerMonth()));
+    if (usage.idleRequestsPerSecond() != null) {
+      lines.add("idle requests/s: " + Math.round(usage.idleRequestsPerSecond()));
+    }
+    lines.add("cores: " + formatRates(usage.cores()));
+  }
+
+  private static String formatFault(ScenarioReport.FaultEffect effect) {
+    FaultInjector.Outage outage = effect.outage();
+    return "%s at %d s: first ready %d, slowest append %s upsert %s"
+        .formatted(
+            outage.fault(),
+            outage.startOffsetMs() / 1000,
+            outage.firstReadyOffsetMs() - outage.startOffsetMs(),
+            formatMaximum(effect.append()),
+            formatMaximum(effect.upsert()));
+  }
+
+  private static String formatMaximum(LatencySummary summary) {
+    return summary.count() == 0 ? "-" : formatLatency(summary.maxMs());
+  }
+
+  private static String formatLatency(@Nullable Long latencyMs) {
+    return Objects.toString(latencyMs, "inf");
+  }
+
+  private static String formatRates(Map<String, Double> rates) {
+    return rates.entrySet().stream()
+        .map(rate -> String.format(Locale.ROOT, "%s=%.1f", rate.getKey(), rate.getValue()))
+        .collect(joining(" "));
+  }
+
+  private static String formatMessage(String message) {
+    return "! " + Ascii.truncate(message.replace('\n', ' '), MAX_MESSAGE_LENGTH, "...");
+  }
+}

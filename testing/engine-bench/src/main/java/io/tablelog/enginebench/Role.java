@@ -1,0 +1,29 @@
+package io.tablelog.enginebench;
+
+import java.util.Locale;
+
+/** What a process does. */
+enum Role {
+  STORAGE,
+  SERVER,
+  WRITER,
+  UPSERTER,
+  SPARK,
+  FLINK,
+  PLANS,
+  QUERIES,
+  OTHER_TABLES;
+
+  String getLabel() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns the class path of a worker. */
+  String getClassPath() {
+    return switch (this) {
+      case WRITER, UPSERTER, OTHER_TABLES -> System.getenv("WRITER_CLASS_PATH");
+      case FLINK -> System.getenv("FLINK_CLASS_PATH");
+      default -> System.getProperty("java.class.path");
+    };
+  }
+}

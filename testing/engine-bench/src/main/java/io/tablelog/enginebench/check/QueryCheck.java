@@ -1,0 +1,88 @@
+package io.tablelog.enginebench.check;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import io.tablelog.enginebench.worker.Sample;
+import io.tablelog.enginebench.workload.DayTotals;
+import io.tablelog.enginebench.workload.Job;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Compares the answers of dashboard queries with the versions of a serial execution.
+ *
+ * @param violations a message for each answer that is that of no version, or that lacks a batch
+ *     which was acknowledged before the query was due
+ * @param freshnessMs for each query beside the jobs, the time from when the oldest batch that its
+ *     answer lacks was due until the answer arrived; infinite if there is no right answer
+ */
+public record QueryCheck(List<String> violations, List<Double> freshnessMs) {
+  /** Due offsets are truncated to milliseconds. */
+  private static final int CLOCK_RESOLUTION_MS = 1;
+
+  /** The earliest times among the later batches that change the hot day. */
+  private record MissingBatches(double dueOffsetMs, double acknowledgementOffsetMs) {}
+
+  public static QueryCheck checkQueries(
+      List<Sample> samples, List<Commit> history, SerialExecution execution) {
+    Map<DayTotals, MissingBatches> versions =
+        indexVersions(indexTimedBatches(samples), history, execution.getHotDayStates());
+    List<String> violations = new ArrayList<>();
+    List<Double> freshnessMs = new ArrayList<>();
+    for (Sample sample : samples) {
+      double ageMs = Double.POSITIVE_INFINITY;
+      if (sample.queryResult() != null) {
+        MissingBatches missing = versions.get(sample.queryResult().totals());
+        if (missing == null) {
+          violations.add("No version has the answer of " + sample);
+        } else if (missing.acknowledgementOffsetMs() + CLOCK_RESOLUTION_MS < sample.dueOffsetMs()) {
+          violations.add("An acknowledged batch is missing from the answer of " + sample);
+        } else {
+          ageMs = Math.max(0, sample.getEndOffsetMs() - missing.dueOffsetMs());
+        }
+      }
+      if (sample.group().startsWith(Sample.QUERY_GROUP_PREFIX)) {
+        freshnessMs.add(ageMs);
+      }
+    }
+    return new QueryCheck(violations, freshnessMs);
+  }
+
+  private static Table<String, Long, Sample> indexTimedBatches(List<Sample> samples) {
+    List<String> untimedGroups =
+        Arrays.stream(Job.Kind.values())
+            .filter(Job.Kind::isTriggeredByEngine)
+            .map(Job.Kind::getLabel)
+            .toList();
+    Table<String, Long, Sample> batches = HashBasedTable.create();
+    samples.stream()
+        .filter(sample -> !untimedGroups.contains(sample.group()))
+        .forEach(sample -> batches.put(sample.jobName(), sample.batchNumber(), sample));
+    return batches;
+  }
+
+  /** Of several versions with equal totals, the result has the newest. */
+  private static Map<DayTotals, MissingBatches> indexVersions(
+      Table<String, Long, Sample> batches, List<Commit> history, List<DayTotals> states) {
+    MissingBatches missing = new MissingBatches(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
+    Map<DayTotals, MissingBatches> versions = new HashMap<>();
+    versions.put(states.get(history.size()), missing);
+    for (int index = history.size() - 1; index >= 0; index--) {
+      Commit commit = history.get(index);
+      Sample batch = batches.get(commit.writerId(), commit.batchNumber());
+      if (batch != null && !states.get(index).equals(states.get(index + 1))) {
+        missing =
+            new MissingBatches(
+                Math.min(missing.dueOffsetMs(), (double) batch.dueOffsetMs()),
+                Math.min(missing.acknowledgementOffsetMs(), batch.getEndOffsetMs()));
+      }
+      if (index == 0 || history.get(index - 1).version() != commit.version()) {
+        versions.putIfAbsent(states.get(index), missing);
+      }
+    }
+    return versions;
+  }
+}

@@ -1,0 +1,112 @@
+package io.tablelog.enginebench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tablelog.enginebench.FaultInjector.Outage;
+import io.tablelog.enginebench.check.Commit;
+import io.tablelog.enginebench.check.SerialExecution;
+import io.tablelog.enginebench.worker.Sample;
+import io.tablelog.enginebench.workload.DayTotals;
+import io.tablelog.enginebench.workload.Job;
+import io.tablelog.enginebench.workload.Settings;
+import io.tablelog.enginebench.workload.StreamLoad.UpsertApi;
+import io.tablelog.enginebench.workload.TestSettings;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ScenarioReportTest {
+  private final Settings settings =
+      TestSettings.createSettings(10, UpsertApi.CHANGE_BATCH, Job.Kind.MERGE);
+  private final List<Sample> samples = new ArrayList<>();
+  private final List<Commit> history = new ArrayList<>();
+  private final List<Outage> outages = new ArrayList<>();
+
+  @BeforeEach
+  void commitAllBatches() {
+    for (Job job : settings.listJobs()) {
+      samples.add(
+          new Sample(
+              job.kind().getLabel(), job.getName(), 0, 1000L * job.index(), 100, null, null));
+      history.add(new Commit(job.index(), job.getName(), 0, 0, TestSettings.ROWS_PER_APPEND, 1));
+    }
+  }
+
+  @Test
+  void acceptsARunInWhichEveryCallSucceeds() {
+    assertThat(ReportSummary.formatSummary(createReport()))
+        .startsWith("valid=true")
+        .contains("upsert 100/100/100 n=2", "$233/month");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "dashboard_plan, refused",
+    "dashboard_plan,",
+    "query_spark,",
+    "merge,",
+    "upsert,",
+    "other_table_append,",
+    "faulted_java_writer,"
+  })
+  void rejectsAFailedOrUnfinishedCall(String group, String error) {
+    samples.add(Sample.ofFailure(group, group, 0, Duration.ZERO, error));
+    ScenarioReport report = createReport();
+    assertThat(report.valid()).isFalse();
+    assertThat(report.violations()).singleElement().asString().contains(group);
+    assertThat(ReportSummary.formatSummary(report)).containsPattern(group + " \\w+/inf/inf");
+  }
+
+  @Test
+  void rejectsAWrongQueryAnswer() {
+    Sample.QueryResult result = new Sample.QueryResult(new DayTotals(1, 2, 3), 1, 1);
+    samples.add(new Sample("query_spark", "query_spark", 0, 0, 100, null, result));
+    assertThat(createReport().valid()).isFalse();
+  }
+
+  @Test
+  void rejectsAGrowingFileCount() {
+    history.add(new Commit(100, "", 0, 9000, 0, 21));
+    assertThat(createReport().violations()).singleElement().asString().contains("Compaction");
+  }
+
+  @Test
+  void attributesOnlyOverlappingBatchesToAFault() {
+    outages.add(new Outage(Fault.KILL_SERVER, 2050, 2500, 2500));
+    ScenarioReport.FaultEffect effect = createReport().faults().get(0);
+    assertThat(effect.append().count()).isEqualTo(2);
+    assertThat(effect.upsert().count()).isEqualTo(2);
+  }
+
+  @Test
+  void rejectsAFaultThatOutlastsTheLoad() {
+    outages.add(new Outage(Fault.KILL_SERVER, 9000, 14_000, 14_000));
+    assertThat(createReport().valid()).isFalse();
+  }
+
+  @Test
+  void limitsTheLengthOfTheSummary() {
+    for (int index = 0; index < 20; index++) {
+      samples.add(Sample.ofFailure("group_" + index, "job", 0, Duration.ZERO, "x".repeat(1000)));
+    }
+    assertThat(ReportSummary.formatSummary(createReport()))
+        .startsWith("valid=false")
+        .hasSizeLessThan(1800);
+  }
+
+  private ScenarioReport createReport() {
+    ResourceUsage usage =
+        new ResourceUsage(Map.of(), Map.of("PUT", 10.0, "GET", 100.0, "DELETE", 50.0), null);
+    return ScenarioReport.createReport(
+        settings,
+        new Measurements(Instant.EPOCH, samples, outages, usage),
+        history,
+        SerialExecution.executeHistory(settings.listJobs(), history).computeDigest());
+  }
+}
