@@ -219,7 +219,7 @@ final class KeyedModelTest extends WarehouseTest {
   }
 
   private void runOtherJob() throws Exception {
-    switch (random.nextInt(16)) {
+    switch (random.nextInt(18)) {
       case 0, 1 -> commitStatement(engine.appendRows(table, createRows(8)));
       case 2 -> commitStatement(engine.mergeRows(table, createRows(1), List.of("id")));
       case 3 ->
@@ -244,6 +244,11 @@ final class KeyedModelTest extends WarehouseTest {
       case 12 -> importRows();
       case 13 -> resumePausedPredecessor();
       case 14 -> writerDefinition = table.getSnapshot().getDefinition();
+      case 15, 16 ->
+          table.alterTable(
+              SchemaChange.setPartitioning(
+                  chooseElement(
+                      List.of("", "tag", "bucket(2, id)", "region, truncate(10, seen)"))));
       default -> recreateTable();
     }
   }
@@ -305,7 +310,13 @@ final class KeyedModelTest extends WarehouseTest {
         root + partition + "/rows.parquet",
         "SELECT range::INT AS id, 'a' AS region, %s AS seen, 'a' AS label, 'a' AS tag FROM range(3, 9)"
             .formatted(step));
-    commitStatement(engine.importFiles(table, directory.resolve(root).toString()));
+    Runnable runImport =
+        () -> commitStatement(engine.importFiles(table, directory.resolve(root).toString()));
+    if (table.getDefinition().getPartitioning().specs().size() == 1) {
+      runImport.run();
+    } else {
+      assertThatThrownBy(runImport::run).hasMessageContaining("append the files instead");
+    }
   }
 
   /** A replacement commits batches 0 and 1, and then the paused writer sends its own 0 and 2. */

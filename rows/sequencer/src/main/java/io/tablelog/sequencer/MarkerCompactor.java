@@ -78,6 +78,7 @@ final class MarkerCompactor {
     List<DataFile> candidates =
         files.stream()
             .filter(file -> key.isPresent() && MarkerFiles.holdsMarkersOf(file, key.get()))
+            .filter(file -> file.getPartition().getSpec().equals(definition.getPartitionSpec()))
             .filter(file -> file.getPhysicalRowCount() < MAX_INPUT_ROW_COUNT)
             .toList();
     if (candidates.size() < FAN_IN) {
