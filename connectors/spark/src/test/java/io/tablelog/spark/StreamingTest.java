@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.schema.SchemaChange;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -67,6 +68,57 @@ class StreamingTest extends StreamFixture {
     runSql("DROP TABLE input", "CREATE TABLE input AS SELECT 6L AS id, 'a' AS p");
     assertThatThrownBy(() -> copyStream(Map.of()))
         .hasMessageContaining("dropped and created again");
+  }
+
+  @Test
+  void refusesNullsOfCommitsBeforeThePrimaryKey() throws Exception {
+    Map<String, String> options = Map.of("skip-change-commits", "true");
+    copyStream(options);
+    runSql("INSERT INTO input VALUES (NULL, 'z')");
+    deleteNullsAndDeclareKey();
+
+    assertThatThrownBy(() -> copyStream(options)).hasMessageContaining("null in column 'id'");
+    assertOutput("1", "2", "3");
+
+    catalog.loadTable("input").alterTable(SchemaChange.dropPrimaryKey());
+    copyStream(options);
+    assertThat(queryRows("SELECT id FROM output WHERE p = 'z'")).containsExactly("null");
+  }
+
+  @Test
+  void refusesNullsOfASnapshotBeforeThePrimaryKey() throws Exception {
+    Map<String, String> options = Map.of("skip-change-commits", "true");
+    runSql("INSERT INTO input VALUES (NULL, 'z')");
+    copyStream(options);
+    deleteFromCheckpoint("commits/0");
+    deleteNullsAndDeclareKey();
+
+    var writer =
+        spark
+            .readStream()
+            .options(options)
+            .table("input")
+            .writeStream()
+            .format("noop")
+            .option("checkpointLocation", directory.resolve("checkpoint").toString())
+            .trigger(Trigger.AvailableNow());
+    assertThatThrownBy(() -> writer.start().awaitTermination())
+        .hasMessageContaining("null in column 'id'");
+  }
+
+  @Test
+  void readsFilesWithoutNullsUnderThePrimaryKey() throws Exception {
+    runSql("INSERT INTO input VALUES (NULL, 'z')");
+    deleteNullsAndDeclareKey();
+    copyStream(Map.of());
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    copyStream(Map.of());
+    assertOutput("1", "2", "3", "4");
+  }
+
+  private void deleteNullsAndDeclareKey() {
+    runSql("DELETE FROM input WHERE id IS NULL");
+    catalog.loadTable("input").alterTable(SchemaChange.setPrimaryKey(List.of("id")));
   }
 
   @Test

@@ -234,6 +234,31 @@ final class SnapshotsTest extends CatalogFixture {
         .isEqualTo(listExpectedFiles());
   }
 
+  /** pyiceberg binds a filter on any snapshot to the current schema. */
+  @Test
+  void keepsNullsOfSnapshotsBeforeThePrimaryKey() {
+    long version;
+    try (Append append = table.beginAppend()) {
+      append.addFile(
+          DataFile.builder()
+              .setPath(append.getFileAllocator().allocatePath())
+              .setByteCount(1_000)
+              .setRowCount(100)
+              .addPartitionValue(2, null)
+              .build());
+      version = append.commitWithoutBatchId().version();
+    }
+    loadTable(server);
+    table.restoreVersion(1);
+    table.alterTable(SchemaChange.setPrimaryKey(List.of("day")));
+
+    BaseTable loaded = loadTable(server);
+
+    assertThat(loaded.snapshot(version)).isNotNull();
+    assertThat(loaded.schema().findField("day").isOptional()).isTrue();
+    assertThat(loaded.specs().values()).anyMatch(spec -> spec.isUnpartitioned());
+  }
+
   @Test
   void refusesAVersionOfADroppedTable() {
     appendFiles(0, 1, 1);

@@ -7,9 +7,11 @@ import io.tablelog.client.Change;
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
+import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.PrimaryKey;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.jobs.StreamSchemas;
 import io.tablelog.spark.session.StreamingQueries;
@@ -193,7 +195,34 @@ public final class AppendStream implements MicroBatchStream, SupportsTriggerAvai
   public InputPartition[] planInputPartitions(Offset start, Offset end) {
     List<DataFile> files =
         callInterruptibly(() -> listFiles((StreamOffset) start, (StreamOffset) end));
+    checkPromotedColumns(files, ((StreamOffset) end).version);
     return FileTask.planTasks(files, createFileReaderFactory()::readsFile);
+  }
+
+  /** Spark reads a null as 0 if the planned column is not null, and omits filters on nulls. */
+  private void checkPromotedColumns(List<DataFile> files, long endVersion) {
+    for (int fieldId : listPromotedFieldIds()) {
+      checkState(
+          files.stream()
+              .noneMatch(new BoundPredicate.IsNull(fieldId, /* negated= */ false)::mayMatch),
+          "The rows up to version %s of table %s may have a null in column '%s', which the primary key has since made not null; drop the key until the stream has passed that version, or use a new checkpoint location and a later start",
+          endVersion,
+          table.getName(),
+          plannedVersion.getSchema().getField(fieldId).name());
+    }
+  }
+
+  /** Returns the columns that are planned as not null, but were nullable in earlier versions. */
+  private List<Integer> listPromotedFieldIds() {
+    Schema planned = plannedVersion.getSchema();
+    return head
+        .getDefinition()
+        .findPrimaryKey()
+        .map(PrimaryKey::promotedFieldIds)
+        .orElse(List.of())
+        .stream()
+        .filter(id -> planned.findField(id).filter(field -> !field.nullable()).isPresent())
+        .toList();
   }
 
   private List<DataFile> listFiles(StreamOffset start, StreamOffset end) {
@@ -279,7 +308,9 @@ public final class AppendStream implements MicroBatchStream, SupportsTriggerAvai
 
   private InitialSnapshot loadSnapshot(StreamOffset offset) {
     if (snapshot == null || snapshot.version() != offset.version) {
-      snapshot = InitialSnapshot.loadFiles(table, offset.version, offset.orderFieldId);
+      snapshot =
+          InitialSnapshot.loadFiles(
+              table, offset.version, offset.orderFieldId, listPromotedFieldIds());
     }
     return snapshot;
   }

@@ -21,9 +21,12 @@ import org.jspecify.annotations.Nullable;
  * @param orderFieldId as in {@link StreamOffset#orderFieldId}
  */
 record InitialSnapshot(long version, @Nullable Integer orderFieldId, List<DataFile> files) {
-  static InitialSnapshot loadFiles(Table table, long version, @Nullable Integer orderFieldId) {
+  /** The files have the statistics of {@code orderFieldId} and {@code statisticsFieldIds}. */
+  static InitialSnapshot loadFiles(
+      Table table, long version, @Nullable Integer orderFieldId, List<Integer> statisticsFieldIds) {
     StatisticsSelection statistics =
-        StatisticsSelection.of(Stream.ofNullable(orderFieldId).toList());
+        StatisticsSelection.of(Stream.ofNullable(orderFieldId).toList())
+            .withFields(statisticsFieldIds);
     List<DataFile> files =
         new ArrayList<>(
             table

@@ -16,6 +16,7 @@ import io.tablelog.core.schema.MapType;
 import io.tablelog.core.schema.PartitionField;
 import io.tablelog.core.schema.PortableNames;
 import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
 import io.tablelog.storage.ObjectStore;
@@ -58,7 +59,10 @@ public final class IcebergLayout {
     this.store = tableStore;
     this.dataLocation = tableStore.getLocation(Upload.DATA_PREFIX);
     this.format = format;
-    this.schema = new Schema(convertFields(definition.getSchema().getFields()));
+    // Iceberg's readers assume that a required column has no null in any earlier snapshot, so a
+    // column that the primary key has made not null stays optional.
+    TableDefinition withoutKey = definition.applyChanges(SchemaChange.dropPrimaryKey());
+    this.schema = new Schema(convertFields(withoutKey.getSchema().getFields()));
     this.specs = IcebergSpecs.convertSpecs(definition.getPartitioning(), schema);
   }
 

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tablelog.core.format.ExportSnapshot;
 import io.tablelog.core.format.TableHeader;
-import io.tablelog.core.schema.Field;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -108,7 +107,7 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
             .getPartitionSpec()
             .listSourceColumns(layout.getDefinition().getSchema())
             .stream()
-            .anyMatch(Field::nullable)
+            .anyMatch(column -> layout.getSchema().findField(column.id()).isOptional())
         && !history.snapshots().stream().allMatch(ExportSnapshot::getExcludesNullPartitions)) {
       ((ArrayNode) metadata.get("partition-specs"))
           .addObject()
