@@ -140,6 +140,24 @@ class UpsertCommandTest {
   }
 
   @Test
+  void replacesKeyAfterPurgeOfEarlierMarkers() throws IOException {
+    String rows = writeFile("rows.csv", "op,id,seen,name\nu,1,1,a\nd,2,1,\n");
+    runner.runText(
+        "create",
+        "t",
+        "--schema=id int, seen int, name string",
+        "--primary-key=id",
+        "--sequence-column=seen");
+    runner.runText("upsert", "t", rows, "--operation-column=op", "--no-batch-id");
+    runner.runText("compact", "t", "--all");
+
+    assertThat(runner.runFailure(2, "alter", "t", "--primary-key=name")).contains("run 'purge'");
+
+    runner.runText("purge", "t");
+    runner.runText("alter", "t", "--primary-key=name");
+  }
+
+  @Test
   void runsJavaExampleOfManualThroughServer() throws IOException {
     String warehouse = directory.resolve("warehouse").toString();
     try (TableServer server =

@@ -3,6 +3,7 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
@@ -40,9 +41,12 @@ final class KeyPromotion {
             files -> {
               checkArgument(
                   files.isEmpty(),
-                  "Cannot declare the primary key: the statistics of %s files allow a null in the columns %s. Delete any such rows, add the columns to the property statistics.columns if they have no statistics, and run 'compact --all'",
+                  "Cannot declare the primary key: the statistics of %s files allow a null in the columns %s. Delete any such rows, add the columns to the property statistics.columns if they have no statistics, and run 'compact --all'%s",
                   files.size(),
-                  names);
+                  names,
+                  files.stream().anyMatch(MarkerFiles::isMarkerFile)
+                      ? ". Also run 'purge', because some of the files hold the delete markers of an earlier key"
+                      : "");
               return transaction.commitWithoutBatchId();
             })
         // The alter entry directly precedes the transaction's own.
