@@ -307,6 +307,11 @@ final class ExpressionCompiler {
       }
       return types.bindSql(name + "(" + String.join(", ", members) + ")");
     }
+    // The parser writes a IN 'b' as contains('b', a), at the location of 'b'.
+    if (name.equals("contains")
+        && node.path("query_location").equals(node.at("/arguments/0/expression/query_location"))) {
+      throw createUnsupportedError("IN without parentheses");
+    }
     if (name.equals("if") && arguments.size() == 3) {
       return compileCase(arguments.subList(0, 1), arguments.subList(1, 2), arguments.get(2));
     }

@@ -28,8 +28,23 @@ record StandardFunctions(TypeRules types) {
 
   TypedSql compileCall(String name, List<TypedSql> arguments) {
     return switch (name) {
-      case "+", "-", "*", "%", "mod", "abs", "sign", "round", "trunc", "floor", "ceil", "ceiling" ->
+      case "+", "-", "*", "abs", "sign", "round", "trunc", "floor", "ceil", "ceiling" ->
           compileArithmetic(name, arguments);
+      case "%", "mod" -> {
+        // DuckDB itself fails on an exact divisor of zero.
+        TypedSql remainder = compileArithmetic(name, checkCount(name, arguments, 2));
+        yield remainder.getKind() == Kind.FLOAT
+            ? bindCall(name, List.of(arguments.get(0), restrictDivisor(arguments.get(1))))
+            : remainder;
+      }
+      // Outside a function's domain, DuckDB returns NaN, which is greater than every number.
+      case "sqrt" -> compileInDomain(name, arguments, "v < 0", "at least 0");
+      case "ln", "log10" -> compileInDomain(name, arguments, "v <= 0", "above 0");
+      case "power", "pow" ->
+          TypeRules.restrictValue(
+              bindCall(name, checkArguments(arguments, List.of(NUMBER))),
+              "NOT isfinite(v)",
+              "a finite result of " + name);
       case "/" -> compileDivision(checkArguments(checkCount(name, arguments, 2), List.of(NUMBER)));
       case "coalesce", "greatest", "least", "list_value" ->
           bindCall(name, types.unifyOperands(arguments));
@@ -72,6 +87,10 @@ record StandardFunctions(TypeRules types) {
                 values.get(0),
                 "NOT regexp_full_match(v, '(?i)UTC|GMT|[a-z]+/[a-z_/-]+')",
                 "an unambiguous time zone: UTC, or a region such as Asia/Kolkata"));
+        if (values.get(1).type().name().equals("DATE")) {
+          // DuckDB would choose a nanosecond type, which no column's type compares with.
+          values.set(1, types.bindSql("CAST(" + values.get(1).sql() + " AS TIMESTAMP)"));
+        }
         yield bindCall(name, values);
       }
       default -> bindCall(name, checkArguments(arguments, getParameters(name)));
@@ -93,7 +112,7 @@ record StandardFunctions(TypeRules types) {
       case "md5", "sha256", "hex", "octet_length" -> List.of(BYTES);
       case "length", "len" -> List.of(List.of(Kind.STRING, Kind.LIST));
       case "//", "make_date" -> List.of(INTEGER);
-      case "sqrt", "power", "pow", "exp", "ln", "log10", "isnan", "isfinite" -> List.of(NUMBER);
+      case "exp", "isnan", "isfinite" -> List.of(NUMBER);
       case "to_timestamp", "sum", "avg" -> List.of(NUMBER);
       case "year", "quarter", "month", "day", "hour", "minute", "epoch" -> List.of(DATETIME);
       case "epoch_ms", "epoch_us", "epoch_ns" -> List.of(List.of(Kind.DATETIME, Kind.INTEGER));
@@ -161,10 +180,22 @@ record StandardFunctions(TypeRules types) {
     return result;
   }
 
+  private TypedSql compileInDomain(
+      String name, List<TypedSql> arguments, String invalidCondition, String domain) {
+    TypedSql argument = checkArguments(checkCount(name, arguments, 1), List.of(NUMBER)).get(0);
+    String expectation = "an argument of " + name + " that is " + domain;
+    return bindCall(
+        name, List.of(TypeRules.restrictValue(argument, invalidCondition, expectation)));
+  }
+
+  private static TypedSql restrictDivisor(TypedSql divisor) {
+    return TypeRules.restrictValue(divisor, "v = 0", "a divisor other than 0");
+  }
+
   /** DuckDB divides decimals as doubles, and returns infinity for a divisor of zero. */
   private TypedSql compileDivision(List<TypedSql> operands) {
     TypedSql dividend = operands.get(0);
-    TypedSql divisor = TypeRules.restrictValue(operands.get(1), "v = 0", "a divisor other than 0");
+    TypedSql divisor = restrictDivisor(operands.get(1));
     List<Kind> kinds = Lists.transform(operands, TypedSql::getKind);
     if (kinds.contains(Kind.FLOAT)) {
       return bindCall("/", List.of(dividend, divisor));

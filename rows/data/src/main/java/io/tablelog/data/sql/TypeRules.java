@@ -178,6 +178,11 @@ final class TypeRules {
   /** DuckDB would read a number of over 38 digits as a double. */
   static TypedSql parseNumber(String text) {
     if (text.contains("e") || text.contains("E")) {
+      double rounded = Double.parseDouble(text);
+      checkArgument(
+          Double.isFinite(rounded) && (rounded != 0 || new BigDecimal(text).signum() == 0),
+          "The number %s is outside the range of a double",
+          text);
       return new TypedSql(text, "DOUBLE").withLiteralText(text);
     }
     BigDecimal number = new BigDecimal(text);
@@ -261,6 +266,8 @@ final class TypeRules {
     String cast = (isTry ? "TRY_CAST(" : "CAST(") + "%s AS %s)";
     String operand = value.sql();
     if (from == Kind.STRING && to != Kind.STRING) {
+      checkArgument(
+          !target.name().equals("TIMESTAMP_MS"), "A cast of %s to milliseconds may round", value);
       Type type = getColumnType(target);
       // TRY_CAST fails on text that a lenient cast accepts, because NULL would select other rows.
       String validValue = isTry ? cast.formatted("v", target.name()) : "v";
