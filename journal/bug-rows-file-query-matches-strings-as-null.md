@@ -5,7 +5,7 @@ It is the remainder of [rows-is-null-deletes-imported-strings](bug-rows-is-null-
 - **Found by:** A model tester.
 - **Symptom:** `SELECT count(id) FROM 'x.parquet' WHERE note IS NULL` returns 20 for a pyarrow file with 10 nulls.
 - **Cause:** A query passes its file readers to DuckDB 2.0.0 unchanged, which misapplies the bounds in page headers.
-- **Failed attempt:** The rewrite of the reader as `(FROM 'x.parquet' OFFSET 0)` was run by hand. It returns 10, but makes valid queries fail, such as one of `file_row_number`. It was therefore not built into the engine.
-- **Fix:** Such a query runs with the optimizer `filter_pushdown` disabled.
-- **Cost:** It skips no row groups. The setting is global, so it also applies to the statements that the engine plans meanwhile. A second instance would have doubled the memory limit.
-- **Test:** `ForeignFileTest.matchesOnlyNullsInQueriedFileWithHeaderStatistics`
+- **Failed attempts:** `(FROM 'x.parquet' OFFSET 0)` loses virtual columns such as `file_row_number`. Disabling the optimizer `filter_pushdown` misses the filter that `ORDER BY note NULLS FIRST LIMIT 3` creates at run time, so that query returned three nulls from a file with one. It also took a comma join of 100,000 rows beside an `IN` subquery from 59 ms to over a minute.
+- **Fix:** `ParquetScan` replaces each reader by a subquery that passes variable-width columns through a lambda, as the views of tables do. The subquery has the virtual columns that the query names, and each star excludes them.
+- **Cost:** A filter on a string skips no file or row group. A virtual column beside a construct that uses all columns, such as `NATURAL JOIN`, is refused.
+- **Tests:** `ForeignFileTest.matchesOnlyNullsInQueriedFileWithHeaderStatistics` and `sortsOnlyNullsFirstInQueriedFile`

@@ -135,8 +135,46 @@ class ForeignFileTest extends WarehouseTest {
                     + path
                     + ") WHERE note IS NULL"))
         .containsExactly(List.of(10L, 10L));
-    assertThat(queryRows("SELECT current_setting('disabled_optimizers')"))
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          FROM $file | [[null], [a]]
+          SELECT "sorted-pages".note FROM $file | [[null], [a]]
+          SELECT read_parquet.note FROM read_parquet([$file]) | [[null], [a]]
+          SELECT f.text FROM parquet_scan($file) AS f(text) | [[null], [a]]
+          FROM $file a JOIN $file b USING (file_row_number) | [[null, null], [a, a]]
+          WITH c AS (FROM $file) FROM c | [[null], [a]]
+          SELECT *, filename = $file, file_index FROM $file | [[null, true, 0], [a, true, 0]]
+          SELECT f.*, r.*, f.file_row_number // 4096 FROM $file f, range(1) r | [[null, 0, 3], [a, 0, 0]]
+          """)
+  void sortsOnlyNullsFirstInQueriedFile(String query, String expectedRows) throws Exception {
+    String path = quoteText(copyFixture("sorted-pages").toString());
+
+    assertThat(queryRows(query.replace("$file", path) + " ORDER BY 1 NULLS FIRST LIMIT 2"))
+        .hasToString(expectedRows);
+  }
+
+  /** Without filter pushdown, a comma join beside a subquery becomes a cross product. */
+  @Test
+  void queriesFileWithAllOptimizers() throws Exception {
+    String path = quoteText(copyFixture("sorted-pages").toString());
+
+    assertThat(queryRows("SELECT DISTINCT current_setting('disabled_optimizers') FROM " + path))
         .containsExactly(List.of(""));
+  }
+
+  @Test
+  void refusesVirtualColumnThatWouldJoinImplicitly() throws Exception {
+    String path = quoteText(copyFixture("page-statistics").toString());
+
+    assertThatThrownBy(
+            () -> queryRows("SELECT a.filename FROM %s a NATURAL JOIN %1$s b".formatted(path)))
+        .hasMessageContaining("filename = true");
   }
 
   @Test

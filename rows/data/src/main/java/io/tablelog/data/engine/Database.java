@@ -14,7 +14,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
 import java.util.Properties;
-import java.util.function.Supplier;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +32,6 @@ public final class Database implements AutoCloseable {
   private final boolean fileAccessAllowed;
   private @Nullable DuckDBConnection rootConnection;
   private boolean closed;
-  private int pushdownSuspensionCount;
 
   /**
    * Creates a database that starts on first use with {@code settings}. It owns {@code fileStores}.
@@ -100,28 +98,6 @@ public final class Database implements AutoCloseable {
     } catch (SQLException e) {
       connection.close();
       throw e;
-    }
-  }
-
-  /**
-   * Runs {@code statement} without pushing filters into scans. The setting belongs to the whole
-   * instance, so concurrent statements can be slower.
-   */
-  public <T> T runWithoutFilterPushdown(Supplier<T> statement) {
-    try {
-      changePushdownSuspensions(1);
-      return statement.get();
-    } finally {
-      changePushdownSuspensions(-1);
-    }
-  }
-
-  private synchronized void changePushdownSuspensions(int delta) {
-    pushdownSuspensionCount += delta;
-    try (Session session = openSession()) {
-      session.executeSql(
-          "SET disabled_optimizers = '%s'"
-              .formatted(pushdownSuspensionCount > 0 ? "filter_pushdown" : ""));
     }
   }
 

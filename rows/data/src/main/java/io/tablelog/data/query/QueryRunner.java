@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Runs a SELECT statement over views of the files that the log says may match. */
 public final class QueryRunner {
@@ -99,12 +98,7 @@ public final class QueryRunner {
         session.describeQuery("FROM query(" + Sql.quoteText(statement.getSql()) + ")");
     try {
       // The session deletes the downloads when the result is closed.
-      Supplier<QueryResult> query =
-          () -> new QueryResult(session, statement.getSql(), types, scans);
-      // DuckDB 2.0.0 returns nulls for a page that it skips by the bounds in the page's header.
-      return statement.readsParquetFiles()
-          ? session.getDatabase().runWithoutFilterPushdown(query)
-          : query.get();
+      return new QueryResult(session, statement.getSql(), types, scans);
     } catch (RuntimeException e) {
       if (copiesLiveRows || !hasDeletedRows) {
         throw e;

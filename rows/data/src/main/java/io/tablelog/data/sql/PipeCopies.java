@@ -36,13 +36,16 @@ final class PipeCopies {
     return !copies.copiesByFileKey.isEmpty();
   }
 
+  /** Returns the file that a table name such as {@code 'a.csv'} or {@code a.csv} stands for. */
+  static String getFileName(JsonNode table) {
+    return String.join(
+        ".", table.at("/qualified_name/path").valueStream().map(JsonNode::asText).toList());
+  }
+
   private void visitNode(JsonNode node) {
     Optional<String> reader = ReadOnlyRules.findFileReader(node);
     if (reader.isPresent() && node.has("table_name")) {
-      String name =
-          String.join(
-              ".", node.at("/qualified_name/path").valueStream().map(JsonNode::asText).toList());
-      copyPipe(name)
+      copyPipe(getFileName(node))
           .ifPresent(
               copy ->
                   ((ObjectNode) node)

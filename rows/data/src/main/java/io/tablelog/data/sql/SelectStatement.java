@@ -1,6 +1,7 @@
 package io.tablelog.data.sql;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
 import io.tablelog.core.expression.Predicate;
@@ -22,12 +23,11 @@ public final class SelectStatement {
   private final String sql;
   private final ColumnUsage columnUsage;
   private final List<JsonNode> tableReferences = new ArrayList<>();
+  private final List<ParquetScan> parquetScans = new ArrayList<>();
   private final Set<String> tableNames = new TreeSet<>();
   private final IdentityHashMap<JsonNode, JsonNode> selectsByFilteredReference =
       new IdentityHashMap<>();
   private final Set<String> subqueryNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-
-  private boolean readsParquetFiles;
 
   /**
    * Parses {@code sql}, or throws {@link IllegalArgumentException} unless it is one SELECT. Copies
@@ -36,19 +36,18 @@ public final class SelectStatement {
   public SelectStatement(Session session, String sql) {
     this.session = session;
     JsonNode tree = SqlParser.parseSelect(session, sql);
-    this.sql = PipeCopies.replacePipes(session, tree) ? SqlParser.formatQuery(session, tree) : sql;
+    boolean isEdited = PipeCopies.replacePipes(session, tree);
     this.columnUsage = new ColumnUsage(tree);
-    visitNode(tree, Set.of());
+    visitNode(tree, tree, Set.of());
+    for (ParquetScan scan : parquetScans) {
+      isEdited |= scan.hideBounds(session);
+    }
+    this.sql = isEdited ? SqlParser.formatQuery(session, tree) : sql;
   }
 
   /** Returns the statement in a form that can run more than once. */
   public String getSql() {
     return sql;
-  }
-
-  /** Returns whether the statement reads a Parquet file directly, and not through a table. */
-  public boolean readsParquetFiles() {
-    return readsParquetFiles;
   }
 
   /** Returns a superset of the columns of {@code schema} that the statement reads. */
@@ -107,11 +106,12 @@ public final class SelectStatement {
   }
 
   /** {@code outerNames} are those of the WITH clauses in scope, in lower case. */
-  private void visitNode(JsonNode node, Set<String> outerNames) {
-    readsParquetFiles |=
-        ReadOnlyRules.findFileReader(node)
-            .filter(name -> Ascii.toLowerCase(name).contains("parquet"))
-            .isPresent();
+  private void visitNode(JsonNode node, JsonNode outerQuery, Set<String> outerNames) {
+    JsonNode query = node.has("cte_map") ? node : outerQuery;
+    if (ParquetScan.readsParquet(node)
+        && !outerNames.contains(Ascii.toLowerCase(PipeCopies.getFileName(node)))) {
+      parquetScans.add(new ParquetScan((ObjectNode) node, query));
+    }
     switch (node.path("type").asText()) {
       case "BASE_TABLE" -> {
         tableReferences.add(node);
@@ -131,18 +131,20 @@ public final class SelectStatement {
     Set<String> names = outerNames;
     for (JsonNode entry : node.at("/cte_map/map")) {
       subqueryNames.add(entry.path("key").asText());
-      visitNode(entry, names);
+      visitNode(entry, query, names);
       names = addName(names, entry.path("key"));
     }
     if (node.isArray()) {
-      node.forEach(element -> visitNode(element, outerNames));
+      node.forEach(element -> visitNode(element, query, outerNames));
     }
     for (Map.Entry<String, JsonNode> child : node.properties()) {
       boolean isRecursiveTerm =
           node.path("type").asText().equals("RECURSIVE_CTE_NODE") && child.getKey().equals("right");
       if (!child.getKey().equals("cte_map")) {
         visitNode(
-            child.getValue(), isRecursiveTerm ? addName(names, node.path("cte_name")) : names);
+            child.getValue(),
+            query,
+            isRecursiveTerm ? addName(names, node.path("cte_name")) : names);
       }
     }
   }
