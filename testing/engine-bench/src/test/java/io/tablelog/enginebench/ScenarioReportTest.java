@@ -72,7 +72,9 @@ class ScenarioReportTest {
 
   @Test
   void rejectsAGrowingFileCount() {
-    history.add(new Commit(100, "", 0, 9000, 0, 21));
+    history.add(new Commit(100, "", 0, 9000, 0, 40));
+    assertThat(createReport().valid()).isTrue();
+    history.add(new Commit(101, "", 0, 9000, 0, 1));
     assertThat(createReport().violations()).singleElement().asString().contains("Compaction");
   }
 
