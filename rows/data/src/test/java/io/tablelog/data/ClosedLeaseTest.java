@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.reflect.Reflection;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
+import io.tablelog.client.TablelogException;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectNotFoundException;
 import io.tablelog.storage.ObjectStore;
@@ -66,7 +67,8 @@ class ClosedLeaseTest extends WarehouseTest {
   void reportsMissingFileUnderOpenLease() {
     beforeNextDataRead.set(() -> table.getObjectStore().deleteObjects(List.of(dataPath)).join());
     assertThatThrownBy(engine.deleteRows(table, "id = 1")::commitWithoutBatchId)
-        .isInstanceOf(ObjectNotFoundException.class)
+        .isInstanceOf(TablelogException.class)
+        .hasCauseInstanceOf(ObjectNotFoundException.class)
         .hasMessageContaining(dataPath);
   }
 }
