@@ -19,6 +19,7 @@ import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.HedgingObjectStore;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.state.Checkpoint;
 import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.StateTransition;
@@ -84,7 +85,9 @@ public final class BatchHistory {
         Entry.newBuilder()
             .setVersion(1)
             .setBatch(BatchKey.newBuilder().setWriterId("creator"))
-            .setCreate(TableDefinition.parseText("part int, id bigint", "part").toProto());
+            .setCreate(
+                TableDefinitionCodec.encodeDefinition(
+                    TableDefinition.parseText("part int, id bigint", "part")));
     appendObject(List.of(LogRecord.newBuilder().setEntry(creation).build()));
     for (long first = 0; first < batchCount; first += BATCHES_PER_OBJECT) {
       long end = Math.min(first + BATCHES_PER_OBJECT, batchCount);

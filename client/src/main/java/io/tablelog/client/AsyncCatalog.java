@@ -22,6 +22,7 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.HedgingObjectStore;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.Right;
 import io.tablelog.core.service.ServiceException;
@@ -138,7 +139,7 @@ public final class AsyncCatalog {
                       service,
                       head.getVersion(),
                       head.getDefinitionVersion(),
-                      TableDefinition.fromProto(head.getDefinition()));
+                      TableDefinitionCodec.decodeDefinition(head.getDefinition()));
               return createHandle(session);
             });
   }

@@ -26,6 +26,7 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.service.CancellableContext;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
@@ -516,7 +517,7 @@ public final class AsyncTable {
         .getEntryBuilder()
         .getAlterBuilder()
         .setBaseDefinitionVersion(head.getDefinitionVersion())
-        .setDefinition(definition.toProto());
+        .setDefinition(TableDefinitionCodec.encodeDefinition(definition));
     return session.sendCommit(session.labelRequest(request, generateBatchId(), "alter"));
   }
 }

@@ -29,6 +29,7 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.core.service.RequestContext;
 import java.time.Duration;
@@ -138,7 +139,7 @@ public final class AsyncTransaction {
     synchronized (commit) {
       return alteration == null
           ? snapshot.getDefinition()
-          : TableDefinition.fromProto(alteration.getDefinition());
+          : TableDefinitionCodec.decodeDefinition(alteration.getDefinition());
     }
   }
 
@@ -172,7 +173,7 @@ public final class AsyncTransaction {
       alteration =
           AlterTable.newBuilder()
               .setBaseDefinitionVersion(snapshot.getDefinitionVersion())
-              .setDefinition(altered.toProto())
+              .setDefinition(TableDefinitionCodec.encodeDefinition(altered))
               .build();
     }
   }

@@ -10,6 +10,7 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -90,7 +91,7 @@ record DefinitionCondition(
 
   private KnownDefinition recordDefinition(
       CommitRequest request, long version, TableDefinitionProto proto) {
-    TableDefinition definition = TableDefinition.fromProto(proto);
+    TableDefinition definition = TableDefinitionCodec.decodeDefinition(proto);
     if (!request.hasCreation()) {
       session.recordVersion(version);
       session.recordDefinition(version, definition);

@@ -4,6 +4,7 @@ import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.message.TimestampedEntry;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -64,7 +65,7 @@ public record HistoryEntry(
         entry.getPrincipal(),
         FileTotals.of(entry.getData().getAdded()),
         FileTotals.of(entry.getData().getRemoved()),
-        definition.map(TableDefinition::fromProto),
+        definition.map(TableDefinitionCodec::decodeDefinition),
         entry.getMembersList().stream()
             .map(
                 member ->

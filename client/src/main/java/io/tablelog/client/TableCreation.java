@@ -13,6 +13,7 @@ import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.Creation;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.storage.ObjectStore;
 import java.util.ArrayList;
@@ -49,7 +50,9 @@ public final class TableCreation implements TableWrite {
     this.session = session;
     this.commit = new PendingCommit(session, lease, "create");
     Creation.Builder creation =
-        request.getCreationBuilder().setDefinition(session.getDefinition().toProto());
+        request
+            .getCreationBuilder()
+            .setDefinition(TableDefinitionCodec.encodeDefinition(session.getDefinition()));
     if (head.getExists()) {
       creation.setReplacedIncarnation(head.getIncarnation());
     } else {

@@ -14,6 +14,7 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Listings;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectInfo;
@@ -47,7 +48,10 @@ record TableCreator(AsyncCatalog catalog, Scheduler scheduler, TableService serv
             head -> {
               TableSession session = createSession(head.getIncarnation(), definition);
               CommitRequest.Builder request = CommitRequest.newBuilder();
-              request.getRecordBuilder().getEntryBuilder().setCreate(definition.toProto());
+              request
+                  .getRecordBuilder()
+                  .getEntryBuilder()
+                  .setCreate(TableDefinitionCodec.encodeDefinition(definition));
               BatchId batch = BatchId.generateBatchId(scheduler.createUniqueId(), 0);
               return session
                   .sendCommit(session.labelRequest(request, batch, "create"))

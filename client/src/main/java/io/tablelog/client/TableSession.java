@@ -28,6 +28,7 @@ import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.TableRequest;
 import io.tablelog.core.service.TableService;
@@ -175,7 +176,7 @@ final class TableSession {
   /** Returns the snapshot for a head that came with another response, and has its definition. */
   Snapshot acceptHead(ReadResponse head) {
     checkIncarnation(head);
-    TableDefinition definition = TableDefinition.fromProto(head.getDefinition());
+    TableDefinition definition = TableDefinitionCodec.decodeDefinition(head.getDefinition());
     recordVersion(head.getVersion());
     recordDefinition(head.getDefinitionVersion(), definition);
     return createSnapshot(head, definition);
@@ -292,7 +293,8 @@ final class TableSession {
       if (request.hasAlteration()) {
         // The alter entry directly precedes the data entry.
         recordDefinition(
-            version - 1, TableDefinition.fromProto(request.getAlteration().getDefinition()));
+            version - 1,
+            TableDefinitionCodec.decodeDefinition(request.getAlteration().getDefinition()));
       }
       return completedFuture(new Committed(version, false));
     }
@@ -451,7 +453,8 @@ final class TableSession {
               if (response.getDefinitionVersion() == sent.version()) {
                 return completedFuture(new DescribedPage(page, sent.definition()));
               }
-              TableDefinition definition = TableDefinition.fromProto(response.getDefinition());
+              TableDefinition definition =
+                  TableDefinitionCodec.decodeDefinition(response.getDefinition());
               recordDefinition(response.getDefinitionVersion(), definition);
               return completedFuture(new DescribedPage(page, definition));
             });

@@ -9,7 +9,7 @@ import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
-import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,7 +41,8 @@ class UnpairedSurrogateTest extends InterceptedFixture {
 
   @Test
   void decodesAStoredDefinitionWithRepeatedNamesButAcceptsNoNewOne() {
-    TableDefinitionProto.Builder stored = DEFINITION.toProto().toBuilder();
+    TableDefinitionProto.Builder stored =
+        TableDefinitionCodec.encodeDefinition(DEFINITION).toBuilder();
     stored.getFieldsBuilderList().forEach(field -> field.setName("like_?"));
     CommitRequest.Builder request = CommitRequest.newBuilder().setTable("other");
     request
@@ -51,7 +52,7 @@ class UnpairedSurrogateTest extends InterceptedFixture {
         .getBatchBuilder()
         .setWriterId("writer");
 
-    assertThat(TableDefinition.fromProto(stored.build()).getSchema().getFields())
+    assertThat(TableDefinitionCodec.decodeDefinition(stored.build()).getSchema().getFields())
         .map(Field::name)
         .containsExactly("like_?", "like_?_2");
     assertThatThrownBy(pool.submitCommit(request.build())::join)

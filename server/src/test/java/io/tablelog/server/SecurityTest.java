@@ -31,6 +31,7 @@ import io.tablelog.core.message.Capabilities;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.LeaseHolders;
 import io.tablelog.protocol.ConnectionSecurity;
@@ -557,7 +558,7 @@ class SecurityTest extends ServerFixture {
     Entry.Builder create =
         Entry.newBuilder()
             .setBatch(BatchKey.newBuilder().setWriterId("creator"))
-            .setCreate(DEFINITION.toProto());
+            .setCreate(TableDefinitionCodec.encodeDefinition(DEFINITION));
     EnginePool engines =
         new EnginePool(store, SystemScheduler.getInstance(), EngineSettings.createDefault());
     engines

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.parquet.write.TableWriter;
 import java.nio.ByteBuffer;
@@ -109,7 +110,8 @@ final class CommittingSink extends TablelogSink
             && results.getExecutionEnvironment().getCheckpointConfig().isCheckpointingEnabled();
     if (!hasPeriodicCheckpoints && settings.writerId() == null) {
       // The table would take this run's random writer id for a name that a rerun repeats.
-      TableProperties.checkBatchIdOptional(settings.definition().toProto());
+      TableProperties.checkBatchIdOptional(
+          TableDefinitionCodec.encodeDefinition(settings.definition()));
     }
     if (needsWriterIdSuffix) {
       settings = writerIds.assignWriterId(settings);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.TableExistsException;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.schema.TableProperties;
 import java.time.Duration;
 import java.util.List;
@@ -77,7 +78,8 @@ class TableDefinitionTest extends SparkFixture {
     TableDefinition expected = catalog.loadTable("t").getDefinition();
     runSql("DROP TABLE t", queryRows("SHOW CREATE TABLE t").get(0));
     assertThat(catalog.loadTable("t").getDefinition()).isEqualTo(expected);
-    assertThat(TableProperties.findRetention(expected.toProto())).contains(Duration.ofDays(30));
+    assertThat(TableProperties.findRetention(TableDefinitionCodec.encodeDefinition(expected)))
+        .contains(Duration.ofDays(30));
   }
 
   @Test

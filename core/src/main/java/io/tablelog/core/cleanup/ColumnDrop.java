@@ -8,6 +8,7 @@ import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogSearch;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -84,7 +85,7 @@ public record ColumnDrop(
                   version,
                   entry.getAlter().getBaseDefinitionVersion(),
                   file.body().getTimestampMs(),
-                  TableDefinition.fromProto(
+                  TableDefinitionCodec.decodeDefinition(
                       entry.hasAlter() ? entry.getAlter().getDefinition() : entry.getCreate()));
             });
   }

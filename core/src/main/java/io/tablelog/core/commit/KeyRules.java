@@ -4,7 +4,7 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.TableDefinitionProto;
-import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.service.ServiceException;
 
 /** Keeps nulls out of the key columns that were nullable when a writer or a version began. */
@@ -23,7 +23,10 @@ final class KeyRules {
               "File %s may have a null in column '%s', which the primary key has made not null; remove such rows, or drop the key first"
                   .formatted(
                       file.getPhysicalPath(),
-                      TableDefinition.fromProto(definition).getSchema().getField(fieldId).name()));
+                      TableDefinitionCodec.decodeDefinition(definition)
+                          .getSchema()
+                          .getField(fieldId)
+                          .name()));
         }
       }
     }

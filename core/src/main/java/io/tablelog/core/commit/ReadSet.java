@@ -19,6 +19,7 @@ import io.tablelog.core.index.FileSets;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.schema.TableProperties;
 import java.util.List;
 import java.util.SortedSet;
@@ -218,7 +219,8 @@ final class ReadSet {
     if (restores) {
       return refuseAlter(alter, "changed the definition that this restore checked at");
     }
-    TableDefinition definition = TableDefinition.fromProto(alter.getAlter().getDefinition());
+    TableDefinition definition =
+        TableDefinitionCodec.decodeDefinition(alter.getAlter().getDefinition());
     if (addsVectors && !TableProperties.allowsDeletionVectors(definition)) {
       return refuseAlter(alter, "turned off deletion vectors, which this transaction adds, after");
     }

@@ -23,7 +23,7 @@ import io.tablelog.core.message.Refusal.Reason;
 import io.tablelog.core.schema.PartitionSpec;
 import io.tablelog.core.schema.Partitioning;
 import io.tablelog.core.schema.PartitioningCodec;
-import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.state.ConsumedUploads;
 import io.tablelog.core.state.Exports;
 import io.tablelog.core.state.LeaseIds;
@@ -206,8 +206,8 @@ final class RecordRules {
     if (refusal != null) {
       return refusal;
     }
-    TableDefinition.fromProto(alter.getDefinition())
-        .checkEvolutionFrom(TableDefinition.fromProto(header.getDefinition()));
+    TableDefinitionCodec.decodeDefinition(alter.getDefinition())
+        .checkEvolutionFrom(TableDefinitionCodec.decodeDefinition(header.getDefinition()));
     return null;
   }
 

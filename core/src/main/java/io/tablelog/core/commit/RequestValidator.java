@@ -22,6 +22,7 @@ import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.service.TableService;
 import io.tablelog.core.state.ExportKeys;
 import io.tablelog.core.state.Exports;
@@ -138,9 +139,11 @@ final class RequestValidator {
 
   /** Decoding renames the repeated names of stored definitions, which a new one must not have. */
   private static void validateDefinition(TableDefinitionProto definition) {
-    TableDefinition decoded = TableDefinition.fromProto(definition);
+    TableDefinition decoded = TableDefinitionCodec.decodeDefinition(definition);
     requireCondition(
-        decoded.toProto().getFieldsList().equals(definition.getFieldsList()),
+        TableDefinitionCodec.encodeDefinition(decoded)
+            .getFieldsList()
+            .equals(definition.getFieldsList()),
         "The definition %s has a repeated field name or an unknown field attribute",
         decoded);
   }

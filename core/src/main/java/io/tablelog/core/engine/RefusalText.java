@@ -7,6 +7,7 @@ import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.schema.PartitioningCodec;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import java.util.Objects;
 import java.util.stream.Collectors;
 
@@ -20,7 +21,7 @@ final class RefusalText {
         || PartitioningCodec.decodePartitioning(header.getDefinition()).listFields().isEmpty()) {
       return refusal;
     }
-    TableDefinition definition = TableDefinition.fromProto(header.getDefinition());
+    TableDefinition definition = TableDefinitionCodec.decodeDefinition(header.getDefinition());
     String partitions =
         FileList.fromBytes(refusal.getFiles()).stream()
             .map(DataFile::getPartition)

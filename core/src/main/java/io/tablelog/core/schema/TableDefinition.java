@@ -4,9 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ascii;
-import io.tablelog.core.format.PropertyProto;
-import io.tablelog.core.format.RetiredNameProto;
-import io.tablelog.core.format.TableDefinitionProto;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,7 +27,7 @@ public final class TableDefinition implements Serializable {
   private final List<RetiredName> retiredNames;
   private final @Nullable PrimaryKey primaryKey;
 
-  private TableDefinition(
+  TableDefinition(
       Schema schema,
       Partitioning partitioning,
       int lastFieldId,
@@ -154,6 +151,10 @@ public final class TableDefinition implements Serializable {
   /** Returns the greatest field id ever assigned, including those of dropped fields. */
   public int getLastFieldId() {
     return lastFieldId;
+  }
+
+  List<RetiredName> getRetiredNames() {
+    return retiredNames;
   }
 
   public SortedMap<String, String> getProperties() {
@@ -338,44 +339,6 @@ public final class TableDefinition implements Serializable {
 
   private static List<Integer> getChildIds(Type type) {
     return type.getChildren().stream().map(Field::id).toList();
-  }
-
-  public TableDefinitionProto toProto() {
-    TableDefinitionProto.Builder proto =
-        TableDefinitionProto.newBuilder()
-            .addAllFields(FieldCodec.encodeFields(schema.getFields()))
-            .setLastFieldId(lastFieldId);
-    PartitioningCodec.encodePartitioning(partitioning, proto);
-    properties.forEach(
-        (key, value) ->
-            proto.addProperties(PropertyProto.newBuilder().setKey(key).setValue(value)));
-    for (RetiredName retired : retiredNames) {
-      proto.addRetiredNames(
-          RetiredNameProto.newBuilder()
-              .setParentFieldId(retired.parentFieldId())
-              .setName(retired.name())
-              .setFieldId(retired.fieldId()));
-    }
-    if (primaryKey != null) {
-      proto.setPrimaryKey(primaryKey.toProto());
-    }
-    return proto.build();
-  }
-
-  /** Decodes a definition, or throws {@link IllegalArgumentException} if it is not valid. */
-  public static TableDefinition fromProto(TableDefinitionProto proto) {
-    SortedMap<String, String> properties = new TreeMap<>();
-    proto.getPropertiesList().forEach(entry -> properties.put(entry.getKey(), entry.getValue()));
-    return new TableDefinition(
-        new Schema(FieldCodec.decodeFields(proto.getFieldsList())),
-        PartitioningCodec.decodePartitioning(proto),
-        proto.getLastFieldId(),
-        properties,
-        proto.getRetiredNamesList().stream()
-            .map(
-                name -> new RetiredName(name.getParentFieldId(), name.getName(), name.getFieldId()))
-            .toList(),
-        proto.hasPrimaryKey() ? PrimaryKey.fromProto(proto.getPrimaryKey()) : null);
   }
 
   @Override

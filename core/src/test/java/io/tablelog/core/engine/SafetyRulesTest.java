@@ -29,6 +29,7 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.ControlState;
 import io.tablelog.core.state.StateTransition;
@@ -151,7 +152,10 @@ class SafetyRulesTest {
     assertEntryRejected(entry -> entry.getBatchBuilder().setIncarnation(2), "no incarnation=2");
     assertEntryRejected(
         entry ->
-            entry.setCreate(TestTable.DEFINITION.toProto()).getBatchBuilder().setIncarnation(2),
+            entry
+                .setCreate(TableDefinitionCodec.encodeDefinition(TestTable.DEFINITION))
+                .getBatchBuilder()
+                .setIncarnation(2),
         "no incarnation=2");
     assertEntryRejected(
         entry -> entry.getBatchBuilder().setBatchNumber(-1), "must not be negative");
@@ -364,7 +368,7 @@ class SafetyRulesTest {
     request
         .getRecordBuilder()
         .getEntryBuilder()
-        .setCreate(TestTable.DEFINITION.toProto())
+        .setCreate(TableDefinitionCodec.encodeDefinition(TestTable.DEFINITION))
         .getBatchBuilder()
         .setIncarnation(droppedIncarnation);
     return request;
@@ -393,7 +397,7 @@ class SafetyRulesTest {
         .getEntryBuilder()
         .getAlterBuilder()
         .setBaseDefinitionVersion(baseVersion)
-        .setDefinition(definition.toProto());
+        .setDefinition(TableDefinitionCodec.encodeDefinition(definition));
     return request;
   }
 

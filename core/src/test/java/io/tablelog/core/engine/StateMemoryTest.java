@@ -37,6 +37,7 @@ import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.ManualScheduler;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.schema.Value;
 import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.ServiceException;
@@ -427,9 +428,9 @@ class StateMemoryTest {
                 Entry.newBuilder()
                     .setBatch(BatchKey.newBuilder().setWriterId("creator"))
                     .setCreate(
-                        TableDefinition.parseText(
-                                "a string, b string, c string, d string, e string, f string")
-                            .toProto())));
+                        TableDefinitionCodec.encodeDefinition(
+                            TableDefinition.parseText(
+                                "a string, b string, c string, d string, e string, f string")))));
     long leaseId =
         commitRecord(
                 pool,

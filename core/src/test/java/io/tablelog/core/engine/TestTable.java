@@ -23,6 +23,7 @@ import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.schema.Value;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
@@ -64,7 +65,7 @@ final class TestTable {
     Entry.Builder create =
         Entry.newBuilder()
             .setBatch(BatchKey.newBuilder().setWriterId("creator"))
-            .setCreate(DEFINITION.toProto());
+            .setCreate(TableDefinitionCodec.encodeDefinition(DEFINITION));
     commitRequest(
         createRequest(LogRecord.newBuilder().setEntry(create))
             .setCapabilities(Capabilities.newBuilder().setFormatVersion(formatVersion)));

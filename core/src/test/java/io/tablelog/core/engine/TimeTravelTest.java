@@ -11,6 +11,7 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
 import java.time.Instant;
@@ -100,7 +101,7 @@ class TimeTravelTest {
         .getRecordBuilder()
         .getEntryBuilder()
         .setBatch(BatchKey.newBuilder().setWriterId("creator"))
-        .setCreate(TableDefinition.parseText("id bigint").toProto());
+        .setCreate(TableDefinitionCodec.encodeDefinition(TableDefinition.parseText("id bigint")));
     startWriter(store).submitCommit(creation.build()).join();
     storeTime.set(createdTime.plusSeconds(7200));
     wallTime = createdTime.plusSeconds(3600);

@@ -20,6 +20,7 @@ import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.state.TableState;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
@@ -107,7 +108,7 @@ public final class CheckpointBytesBenchmark {
     Entry.Builder creation =
         Entry.newBuilder()
             .setBatch(BatchKey.newBuilder().setWriterId("creator"))
-            .setCreate(definition.toProto());
+            .setCreate(TableDefinitionCodec.encodeDefinition(definition));
     commitRecords(List.of(LogRecord.newBuilder().setEntry(creation)));
     LogRecord.Builder lease =
         LogRecord.newBuilder().setOpenLease(OpenLease.newBuilder().setTimeoutMs(600_000));

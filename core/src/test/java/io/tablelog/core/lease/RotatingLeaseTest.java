@@ -12,6 +12,7 @@ import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.ManualScheduler;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.storage.MemoryObjectStore;
 import java.time.Duration;
 import java.util.List;
@@ -42,7 +43,9 @@ class RotatingLeaseTest {
                 .setEntry(
                     Entry.newBuilder()
                         .setBatch(BatchKey.newBuilder().setWriterId("creator"))
-                        .setCreate(TableDefinition.parseText("id bigint").toProto()))));
+                        .setCreate(
+                            TableDefinitionCodec.encodeDefinition(
+                                TableDefinition.parseText("id bigint"))))));
   }
 
   @Test

@@ -16,8 +16,13 @@ final class PrimaryKeyTest {
 
   @Test
   void storesKeyInDefinition() {
-    assertThat(TableDefinition.fromProto(KEYED.toProto())).isEqualTo(KEYED).isNotEqualTo(UNKEYED);
-    assertThat(TableDefinition.fromProto(UNKEYED.toProto()).findPrimaryKey()).isEmpty();
+    assertThat(TableDefinitionCodec.decodeDefinition(TableDefinitionCodec.encodeDefinition(KEYED)))
+        .isEqualTo(KEYED)
+        .isNotEqualTo(UNKEYED);
+    assertThat(
+            TableDefinitionCodec.decodeDefinition(TableDefinitionCodec.encodeDefinition(UNKEYED))
+                .findPrimaryKey())
+        .isEmpty();
   }
 
   @Test

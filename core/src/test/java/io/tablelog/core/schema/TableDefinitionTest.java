@@ -71,7 +71,8 @@ class TableDefinitionTest {
     assertThat(evolved)
         .hasToString(
             "(id bigint, label string, m map<string, list<struct<x double, y list<int not null>>>>, tag date) partitioned by [label]")
-        .isEqualTo(TableDefinition.fromProto(evolved.toProto()));
+        .isEqualTo(
+            TableDefinitionCodec.decodeDefinition(TableDefinitionCodec.encodeDefinition(evolved)));
     assertThat(evolved.getSchema().getField("tag").id()).isEqualTo(11);
     assertThatIllegalArgumentException().isThrownBy(() -> definition.checkEvolutionFrom(evolved));
   }

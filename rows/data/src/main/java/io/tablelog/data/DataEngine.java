@@ -24,6 +24,7 @@ import io.tablelog.jobs.Job;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.Compactor;
+import io.tablelog.jobs.compaction.Compactors;
 import io.tablelog.jobs.compaction.LocalGroupCopier;
 import io.tablelog.jobs.importing.ImportJob;
 import io.tablelog.jobs.importing.ImportMode;
@@ -237,7 +238,8 @@ public final class DataEngine implements AutoCloseable {
             database.getWriterOptions(),
             database.getThreadCount(),
             database.getProgress());
-    return new Compactor(table, database.getFileStores(), options, copier, database.getProgress());
+    return Compactors.createCompactor(
+        table, database.getFileStores(), options, copier, database.getProgress());
   }
 
   /** Runs a SELECT statement on the head of each table that it names. */

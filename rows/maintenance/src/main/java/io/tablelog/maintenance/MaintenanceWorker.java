@@ -15,6 +15,7 @@ import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionScope;
 import io.tablelog.jobs.compaction.Compactor;
+import io.tablelog.jobs.compaction.Compactors;
 import io.tablelog.jobs.compaction.LocalGroupCopier;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
@@ -235,7 +236,8 @@ public final class MaintenanceWorker implements AutoCloseable {
 
   private Compactor createCompactor(Table table, CompactionScope scope) {
     CompactionOptions options = CompactionOptions.DEFAULT.withScope(scope);
-    Compactor compactor = new Compactor(table, fileStores, options, copier, ProgressListener.NONE);
+    Compactor compactor =
+        Compactors.createCompactor(table, fileStores, options, copier, ProgressListener.NONE);
     compactor.setInterval(settings.interval());
     return compactor;
   }

@@ -23,7 +23,9 @@ import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionResult;
 import io.tablelog.jobs.compaction.CompactionScope;
 import io.tablelog.jobs.compaction.Compactor;
+import io.tablelog.jobs.compaction.Compactors;
 import io.tablelog.jobs.compaction.DroppedColumnSearch;
+import io.tablelog.jobs.compaction.GroupCopier;
 import io.tablelog.jobs.compaction.IncompleteCompactionException;
 import io.tablelog.parquet.store.FileStores;
 import java.time.Duration;
@@ -59,7 +61,7 @@ final class PurgeJob {
   private final String name;
   private final CleanupOptions options;
   private final FileStores fileStores;
-  private final Compactor.GroupCopier copier;
+  private final GroupCopier copier;
   private final Instant startTime;
   private final Duration retention;
   private final long version;
@@ -78,7 +80,7 @@ final class PurgeJob {
       OptionalLong requestedVersion,
       CleanupOptions options,
       FileStores fileStores,
-      Compactor.GroupCopier copier) {
+      GroupCopier copier) {
     checkArgument(!options.dryRun(), "A purge cannot be a dry run");
     this.catalog = catalog;
     this.name = name;
@@ -219,7 +221,7 @@ final class PurgeJob {
         CompactionOptions.DEFAULT.withScope(CompactionScope.DELETED_ROWS).withFilter(filter);
     rewriteFailure = null;
     try {
-      return new Compactor(table, fileStores, rewrite, copier, ProgressListener.NONE)
+      return Compactors.createCompactor(table, fileStores, rewrite, copier, ProgressListener.NONE)
           .runPass(Compactor.DEFAULT_BUSY_TIMEOUT);
     } catch (IncompleteCompactionException failure) {
       // An unreadable file must not keep the values of the others from being erased.

@@ -22,6 +22,7 @@ import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.state.ControlState;
 import io.tablelog.core.state.LogPosition;
 import io.tablelog.core.state.StateTransition;
@@ -183,7 +184,7 @@ final class RedactedReplay {
   private CompletableFuture<Void> applyEntry(Entry entry, boolean isRedacted) {
     if (entry.hasCreate() || entry.hasAlter()) {
       definitions.addFirst(
-          TableDefinition.fromProto(
+          TableDefinitionCodec.decodeDefinition(
               entry.hasAlter() ? entry.getAlter().getDefinition() : entry.getCreate()));
     } else if (entry.hasDrop()) {
       files.clear();

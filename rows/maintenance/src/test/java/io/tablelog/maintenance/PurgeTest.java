@@ -26,6 +26,8 @@ import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionScope;
 import io.tablelog.jobs.compaction.Compactor;
+import io.tablelog.jobs.compaction.Compactors;
+import io.tablelog.jobs.compaction.GroupCopier;
 import io.tablelog.jobs.compaction.LocalGroupCopier;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.write.WriterOptions;
@@ -283,11 +285,11 @@ class PurgeTest extends WarehouseTest {
     appendActiveUsers();
     long deleteVersion = users.getSnapshot().getVersion() + 1;
     try (FileStores fileStores = new FileStores(Map.of())) {
-      Compactor.GroupCopier copier =
+      GroupCopier copier =
           new LocalGroupCopier(fileStores, WriterOptions.DEFAULT, 1, ProgressListener.NONE);
-      Compactor.GroupCopier deletingCopier =
+      GroupCopier deletingCopier =
           Reflection.newProxy(
-              Compactor.GroupCopier.class,
+              GroupCopier.class,
               (proxy, method, arguments) -> {
                 if (method.getName().equals("copyGroups")) {
                   engine.deleteRows(users, "id = 0").commitWithoutBatchId();
@@ -295,7 +297,8 @@ class PurgeTest extends WarehouseTest {
                 return method.invoke(copier, arguments);
               });
       CompactionOptions options = CompactionOptions.DEFAULT.withScope(CompactionScope.ALL);
-      new Compactor(users, fileStores, options, deletingCopier, ProgressListener.NONE).runPass();
+      Compactors.createCompactor(users, fileStores, options, deletingCopier, ProgressListener.NONE)
+          .runPass();
     }
     assertThat(users.readChanges(deleteVersion, deleteVersion + 1, Predicates.alwaysTrue()))
         .flatExtracting(Change::addedFiles)

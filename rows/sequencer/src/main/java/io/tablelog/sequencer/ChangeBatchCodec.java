@@ -10,6 +10,7 @@ import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.read.DataFileReader;
 import io.tablelog.parquet.read.TableReader;
@@ -51,7 +52,7 @@ final class ChangeBatchCodec {
     CodedOutputStream output = CodedOutputStream.newInstance(bytes);
     try {
       output.writeUInt32NoTag(VERSION);
-      output.writeMessageNoTag(batch.getDefinition().toProto());
+      output.writeMessageNoTag(TableDefinitionCodec.encodeDefinition(batch.getDefinition()));
       output.writeUInt32NoTag(batch.getColumnSets().size());
       for (BitSet columns : batch.getColumnSets()) {
         output.writeUInt32NoTag(columns.cardinality());
@@ -76,7 +77,7 @@ final class ChangeBatchCodec {
       checkArgument(
           version == VERSION, "The change batch has version=%s, expected %s", version, VERSION);
       TableDefinition original =
-          TableDefinition.fromProto(TableDefinitionProto.parseFrom(input.readBytes()));
+          TableDefinitionCodec.decodeDefinition(TableDefinitionProto.parseFrom(input.readBytes()));
       TableDefinition definition = target == null ? original : target;
       List<Integer> fieldIds = definition.getSchema().getFields().stream().map(Field::id).toList();
       List<BitSet> columnSets = new ArrayList<>();

@@ -12,6 +12,7 @@ import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimaryKey;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.parquet.batch.LongVector;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
@@ -86,7 +87,8 @@ final class MarkerCompactor {
     }
     Duration purgeAge =
         Transfers.awaitResult(
-                ErasureSchedule.loadSchedule(table.getObjectStore(), definition.toProto()))
+                ErasureSchedule.loadSchedule(
+                    table.getObjectStore(), TableDefinitionCodec.encodeDefinition(definition)))
             .getPurgeAge();
     long windowMs = 1 + purgeAge.toMillis() / AGE_WINDOW_DIVISOR;
     return candidates.stream()

@@ -19,7 +19,7 @@ import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionScope;
-import io.tablelog.jobs.compaction.Compactor;
+import io.tablelog.jobs.compaction.Compactors;
 import io.tablelog.jobs.compaction.LocalGroupCopier;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
@@ -371,7 +371,7 @@ final class SequencerTest {
   private void compactFiles(CompactionScope scope) {
     var copier = new LocalGroupCopier(fileStores, WriterOptions.DEFAULT, 1, ProgressListener.NONE);
     var unused =
-        new Compactor(
+        Compactors.createCompactor(
                 table,
                 fileStores,
                 CompactionOptions.DEFAULT.withScope(scope),

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.message.Capabilities;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import org.apache.iceberg.BaseTable;
@@ -25,7 +26,7 @@ final class LocalExportTest extends CatalogFixture {
     request
         .getRecordBuilder()
         .getEntryBuilder()
-        .setCreate(DEFINITION.toProto())
+        .setCreate(TableDefinitionCodec.encodeDefinition(DEFINITION))
         .getBatchBuilder()
         .setWriterId("creator");
     engines.submitCommit(request.build()).join();

@@ -19,6 +19,7 @@ import picocli.CommandLine.Option;
     name = "bench-worker",
     description = "Run a share of the clients of one 'bench --listen' run, and exit.",
     footer = "  tablelog bench-worker --coordinator bench.example.com:7500 --kinds writer")
+@CommandPlugin.HelpOrder(4)
 public final class BenchWorkerCommand extends BaseCommand implements CommandPlugin {
   @Option(
       names = "--coordinator",

@@ -14,7 +14,7 @@ import io.tablelog.core.format.InboxReceipt;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.log.LogFile;
-import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -300,7 +300,7 @@ final class ReferenceModel {
       amountFieldIdsByVersion.put(
           number,
           Row.getAmountFieldId(
-              TableDefinition.fromProto(
+              TableDefinitionCodec.decodeDefinition(
                   entry.hasCreate() ? entry.getCreate() : entry.getAlter().getDefinition())));
     }
     loop.checkInvariant(

@@ -4,8 +4,8 @@ import io.tablelog.client.FileAllocator;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.jobs.compaction.CompactionOptions;
-import io.tablelog.jobs.compaction.Compactor;
 import io.tablelog.jobs.compaction.FileGroup;
+import io.tablelog.jobs.compaction.GroupCopier;
 import io.tablelog.parquet.copy.FileCopier;
 import io.tablelog.parquet.copy.FileCopy;
 import io.tablelog.parquet.store.TaskUploads;
@@ -17,7 +17,7 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.util.Utils;
 
 /** Copies each group of a compaction in a task of its own. */
-record ExecutorGroupCopier(TableVersion head) implements Compactor.GroupCopier {
+record ExecutorGroupCopier(TableVersion head) implements GroupCopier {
   private static final long MIN_BATCH_BYTE_COUNT = 4L << 30;
   private static final long BATCH_BYTE_COUNT_PER_CORE = 300L << 20;
 

@@ -13,6 +13,7 @@ import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionResult;
 import io.tablelog.jobs.compaction.Compactor;
+import io.tablelog.jobs.compaction.Compactors;
 import io.tablelog.jobs.importing.ImportJob;
 import io.tablelog.jobs.importing.ImportMode;
 import io.tablelog.jobs.importing.SourceInspector;
@@ -146,7 +147,7 @@ public final class Procedures {
             .withRewriteAll(
                 arguments.findText("rewrite_all").map(Boolean::parseBoolean).orElse(false));
     CompactionResult result =
-        new Compactor(
+        Compactors.createCompactor(
                 head.table(),
                 warehouse.getStorage().getStores(),
                 arguments

@@ -10,7 +10,6 @@ import io.tablelog.client.LeaseClosedException;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableUnavailableException;
-import io.tablelog.client.Transaction;
 import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.Partition;
@@ -20,7 +19,6 @@ import io.tablelog.jobs.FileGroups;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.StorageFailures;
 import io.tablelog.jobs.compaction.PartitionPlan.Summary;
-import io.tablelog.parquet.copy.FileCopy;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.storage.StorageException;
 import java.time.Duration;
@@ -75,24 +73,10 @@ public final class Compactor {
   private long definitionVersion;
   private boolean hasEarlierCommit;
 
-  /**
-   * Runs a {@link io.tablelog.parquet.copy.FileCopier} on each group, in this process or in others.
-   */
-  public interface GroupCopier {
-    /**
-     * Copies the live rows of each group to new files of {@code transaction}, without adding them.
-     */
-    List<FileCopy> copyGroups(
-        Table table, Transaction transaction, List<FileGroup> groups, CompactionOptions options);
-
-    /** Returns the size of a batch of groups that keeps all processors busy for some seconds. */
-    long getBatchByteCount();
-  }
-
   /** A version of the table, with the planner for its definition and for the current time. */
   private record Head(Snapshot snapshot, CompactionPlanner planner) {}
 
-  public Compactor(
+  Compactor(
       Table table,
       FileStores fileStores,
       CompactionOptions options,

@@ -25,7 +25,7 @@ final class IsolatingCopier {
   private static final int MAX_ISOLATED_FILE_COUNT = 50;
 
   private final Table table;
-  private final Compactor.GroupCopier copier;
+  private final GroupCopier copier;
   private final CompactionOptions options;
   private final UnreadableFiles unreadableFiles;
   private final List<RuntimeException> failures = new ArrayList<>();
@@ -34,10 +34,7 @@ final class IsolatingCopier {
   private final Set<String> suspectedPaths = new HashSet<>();
 
   IsolatingCopier(
-      Table table,
-      Compactor.GroupCopier copier,
-      CompactionOptions options,
-      UnreadableFiles unreadableFiles) {
+      Table table, GroupCopier copier, CompactionOptions options, UnreadableFiles unreadableFiles) {
     this.table = table;
     this.copier = copier;
     this.options = options;

@@ -22,7 +22,7 @@ import java.util.function.Supplier;
  * Copies groups of files on threads of this process. Thread-safe: concurrent calls share the
  * threads, and the heap.
  */
-public final class LocalGroupCopier implements Compactor.GroupCopier {
+public final class LocalGroupCopier implements GroupCopier {
   /** A small group mostly waits for the store, so several of them share a processor. */
   private static final int PERMITS_PER_THREAD = 8;
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import io.tablelog.core.cleanup.ErasureSchedule;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
@@ -35,7 +36,9 @@ record PurgeSchedule(Duration purgeAge, @Nullable DroppedColumnTracker droppedCo
       TableDefinition definition,
       @Nullable DroppedColumnTracker droppedColumns) {
     return new PurgeSchedule(
-        Transfers.awaitResult(ErasureSchedule.loadSchedule(tableStore, definition.toProto()))
+        Transfers.awaitResult(
+                ErasureSchedule.loadSchedule(
+                    tableStore, TableDefinitionCodec.encodeDefinition(definition)))
             .getPurgeAge(),
         droppedColumns);
   }

@@ -15,7 +15,7 @@ final class StepRunner {
 
   private final Table table;
   private final PartitionTracker tracker;
-  private final Compactor.GroupCopier copier;
+  private final GroupCopier copier;
   private final StepCommitter committer;
   private boolean hasMoreWork;
 
@@ -25,7 +25,7 @@ final class StepRunner {
    */
   private int maxPartitionCount = 1;
 
-  StepRunner(Table table, PartitionTracker tracker, Compactor.GroupCopier copier) {
+  StepRunner(Table table, PartitionTracker tracker, GroupCopier copier) {
     this.table = table;
     this.tracker = tracker;
     this.copier = copier;

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.hash.Hashing;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.parquet.format.FileRules;
 import io.tablelog.storage.ObjectInfo;
 import java.io.IOException;
@@ -42,7 +43,9 @@ final class ImportJournal implements AutoCloseable {
     this.path = path;
     this.definitionHash =
         hashText(
-            definition.toProto().toByteString().toString(StandardCharsets.ISO_8859_1)
+            TableDefinitionCodec.encodeDefinition(definition)
+                    .toByteString()
+                    .toString(StandardCharsets.ISO_8859_1)
                 + directory
                 + FileRules.REVISION
                 + timeZone);

@@ -6,6 +6,7 @@ import io.tablelog.core.format.Entry;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.StatisticsPolicy;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.state.TableState;
 import io.tablelog.iceberg.metadata.ExportFiles;
 import io.tablelog.iceberg.metadata.SnapshotHistory;
@@ -158,7 +159,8 @@ final class ExportPublisher {
 
   /** Returns whether the table's properties now ask for statistics that {@code export} may lack. */
   private static boolean namesMoreStatistics(TableState head, Export export) {
-    TableDefinition definition = TableDefinition.fromProto(head.getHeader().getDefinition());
+    TableDefinition definition =
+        TableDefinitionCodec.decodeDefinition(head.getHeader().getDefinition());
     return !StatisticsPolicy.listFieldIds(export.layout().getDefinition(), 0)
         .containsAll(StatisticsPolicy.listFieldIds(definition, 0));
   }

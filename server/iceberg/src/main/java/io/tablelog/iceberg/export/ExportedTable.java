@@ -19,7 +19,7 @@ import io.tablelog.core.index.FileSets;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.ChangesRequest;
 import io.tablelog.core.message.TimestampedEntry;
-import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.state.Exports;
 import io.tablelog.core.state.TableState;
 import io.tablelog.iceberg.metadata.CatalogNames;
@@ -75,7 +75,7 @@ public record ExportedTable(ExportResources resources, String name, int icebergF
 
   IcebergLayout createLayout(TableDefinitionProto definition) {
     return new IcebergLayout(
-        TableDefinition.fromProto(definition), getEngine().getStore(), icebergFormat);
+        TableDefinitionCodec.decodeDefinition(definition), getEngine().getStore(), icebergFormat);
   }
 
   ExportFiles createOutput(String keyPrefix) {

@@ -9,6 +9,7 @@ import io.tablelog.core.format.ExportSnapshot;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.PartReference;
 import io.tablelog.core.part.PartStore;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.state.ExportKeys;
 import io.tablelog.core.state.Exports;
 import io.tablelog.core.state.TableState;
@@ -130,7 +131,7 @@ final class SharedRegistry implements ExportRegistry {
     byte[] bytes =
         ExportRoot.newBuilder()
             .setTableLocation(export.layout().getLocation(""))
-            .setDefinition(export.layout().getDefinition().toProto())
+            .setDefinition(TableDefinitionCodec.encodeDefinition(export.layout().getDefinition()))
             .addAllSegments(export.segments())
             .addAllSnapshots(export.history().snapshots())
             .putAllSchemas(export.history().schemas())

@@ -8,6 +8,7 @@ import io.tablelog.core.format.MisreadFile;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.index.FilePage;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.core.state.ExportKeys;
 import io.tablelog.iceberg.metadata.ExportFiles;
@@ -51,7 +52,7 @@ public final class StandaloneExport {
 
   /** Another catalog cannot apply the {@link ReaderRules}. */
   private static void checkFiles(ExportedTable table, TableHeader header) {
-    TableDefinition definition = TableDefinition.fromProto(header.getDefinition());
+    TableDefinition definition = TableDefinitionCodec.decodeDefinition(header.getDefinition());
     ByteString token = ByteString.EMPTY;
     do {
       FilePage page =

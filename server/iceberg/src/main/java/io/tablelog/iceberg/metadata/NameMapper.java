@@ -6,6 +6,7 @@ import static io.tablelog.core.schema.Schema.ROOT_ID;
 import io.tablelog.core.format.RetiredNameProto;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -64,7 +65,7 @@ record NameMapper(TableDefinition definition, Schema schema) {
         mapDroppedFields(
             parentId,
             listPaths(parentId, ""),
-            definition.toProto().getRetiredNamesList(),
+            TableDefinitionCodec.encodeDefinition(definition).getRetiredNamesList(),
             usedPaths));
     return MappedFields.of(mapped);
   }

@@ -11,7 +11,7 @@ import io.tablelog.core.index.FilePage;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.schema.Schema;
-import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.service.RequestContext;
 import io.tablelog.iceberg.export.ExportResources;
 import io.tablelog.iceberg.metadata.CatalogNames;
@@ -69,7 +69,7 @@ public final class ScanPlanner {
   /** A request without a snapshot does not say which table and columns its client has loaded. */
   private static void checkUnambiguousHead(String name, TableHeader head) {
     CatalogNames.requireTable(CatalogNames.NAMESPACE, name, head.hasDefinition());
-    Schema schema = TableDefinition.fromProto(head.getDefinition()).getSchema();
+    Schema schema = TableDefinitionCodec.decodeDefinition(head.getDefinition()).getSchema();
     if (head.getIncarnation() > 1
         || head.getDefinition().getRetiredNamesList().stream()
             .anyMatch(retired -> isReused(retired, schema))) {
@@ -197,7 +197,9 @@ public final class ScanPlanner {
 
   private IcebergLayout createLayout(TableEngine engine, ReadResponse version) {
     return new IcebergLayout(
-        TableDefinition.fromProto(version.getDefinition()), engine.getStore(), icebergFormat);
+        TableDefinitionCodec.decodeDefinition(version.getDefinition()),
+        engine.getStore(),
+        icebergFormat);
   }
 
   private static DataFile retainStatistics(DataFile file, Set<Integer> fieldIds) {

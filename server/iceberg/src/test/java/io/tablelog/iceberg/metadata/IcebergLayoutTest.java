@@ -8,6 +8,7 @@ import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.schema.Value;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.testing.KnownBugs;
@@ -184,9 +185,11 @@ final class IcebergLayoutTest {
 
   @Test
   void namesTheAmbiguousPathOfAStoredDefinition() {
-    var stored = TableDefinition.parseText("c int, a struct<b int>").toProto().toBuilder();
+    var stored =
+        TableDefinitionCodec.encodeDefinition(TableDefinition.parseText("c int, a struct<b int>"))
+            .toBuilder();
     stored.getFieldsBuilder(0).setName("a.b");
-    TableDefinition definition = TableDefinition.fromProto(stored.build());
+    TableDefinition definition = TableDefinitionCodec.decodeDefinition(stored.build());
 
     assertThatIllegalArgumentException()
         .isThrownBy(
