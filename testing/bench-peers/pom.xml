@@ -37,7 +37,7 @@
     <dependency>
       <groupId>io.delta</groupId>
       <artifactId>delta-kernel-defaults</artifactId>
-      <version>4.4.1</version>
+      <version>4.5.0</version>
       <exclusions>
         <exclusion>
           <groupId>io.unitycatalog</groupId>
@@ -48,7 +48,7 @@
     <dependency>
       <groupId>io.delta</groupId>
       <artifactId>delta-kernel-api</artifactId>
-      <version>4.4.1</version>
+      <version>4.5.0</version>
     </dependency>
     <dependency>
       <groupId>org.apache.hadoop</groupId>
