@@ -50,6 +50,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -353,6 +354,42 @@ class PurgeTest extends WarehouseTest {
     assertThat(compactor.getBacklog().duePartitionCount()).isZero();
     clockOffset = Duration.ofDays(20);
     assertThat(compactor.readBacklog().duePartitionCount()).isEqualTo(4201);
+  }
+
+  @Test
+  void readsTheFootersOfSeveralPartitionsConcurrently() {
+    int partitionCount = 4;
+    IntStream.range(0, partitionCount).forEach(partition -> appendFiles(partition, 1, 1));
+    table.alterTable(SchemaChange.dropColumn("id"));
+    Map<Object, Boolean> requestedKeys = new ConcurrentHashMap<>();
+    CompletableFuture<Boolean> allRequested = new CompletableFuture<>();
+    ObjectStore store =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              Object result = method.invoke(catalog.getObjectStore(), arguments);
+              if (result instanceof CompletableFuture<?> response
+                  && arguments[0].toString().endsWith(".parquet")) {
+                requestedKeys.put(arguments[0], true);
+                if (requestedKeys.size() == partitionCount) {
+                  allRequested.complete(true);
+                }
+                return allRequested
+                    .completeOnTimeout(false, 20, TimeUnit.SECONDS)
+                    .thenCompose(unused -> response);
+              }
+              return result;
+            });
+    Table delayed =
+        openCatalog(Catalog.builder().setObjectStore(store), InstantSource.system()).loadTable("t");
+
+    Compactor compactor =
+        engine.createCompactor(
+            delayed, CompactionOptions.DEFAULT.withScope(CompactionScope.DUE_PURGES));
+
+    assertThat(compactor.readBacklog().purgeByteCount())
+        .isEqualTo(table.getSnapshot().getByteCount());
+    assertThat(allRequested).isCompletedWithValue(true);
   }
 
   @Test

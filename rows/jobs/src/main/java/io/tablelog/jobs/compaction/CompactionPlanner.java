@@ -20,8 +20,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Chooses the groups of files to rewrite in a partition. Only its schedule does I/O.
- * journal/compaction-tiers.md compares the alternatives.
+ * Chooses the groups of files to rewrite in a partition, without I/O. journal/compaction-tiers.md
+ * compares the alternatives.
  *
  * @param options with the table's defaults
  * @param idleTimeout how long after its last write a partition's tiers are no longer expected to

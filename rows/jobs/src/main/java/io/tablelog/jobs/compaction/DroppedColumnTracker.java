@@ -2,7 +2,6 @@ package io.tablelog.jobs.compaction;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
 import io.tablelog.core.cleanup.ColumnDrop;
 import io.tablelog.core.file.DataFile;
@@ -35,6 +34,7 @@ final class DroppedColumnTracker {
   private final DroppedColumnSearch search;
   private final Map<Partition, ExaminedFiles> filesByPartition = new HashMap<>();
   private final Map<Partition, Integer> unexaminedCounts = new HashMap<>();
+  private final Set<Long> unreadableHashes = ConcurrentHashMap.newKeySet();
   private long remainingReadCount;
 
   DroppedColumnTracker(DroppedColumnSearch search) {
@@ -64,23 +64,23 @@ final class DroppedColumnTracker {
   }
 
   /**
-   * Returns the time of the oldest drop for those {@code files}, which are all of one partition,
-   * that are known to store a dropped column.
+   * Reads the unexamined footers of all {@code partitions} concurrently. Each list has all files of
+   * one partition.
    */
-  Map<DataFile, Instant> findDropTimes(List<DataFile> files) {
+  void examinePartitions(List<List<DataFile>> partitions) {
     if (search.drops().isEmpty()) {
-      return Map.of();
+      return;
     }
-    Partition partition = files.get(0).getPartition();
-    Map<Long, Long> timesByHash = getExaminedTimes(partition);
-    timesByHash.keySet().retainAll(Set.copyOf(Lists.transform(files, DataFile::computePathHash)));
+    Map<Long, Long> timesByHash = new ConcurrentHashMap<>();
+    partitions.forEach(files -> timesByHash.putAll(getExaminedTimes(files.get(0).getPartition())));
     List<DataFile> unexamined =
-        files.stream()
+        partitions.stream()
+            .flatMap(List::stream)
             .filter(file -> !timesByHash.containsKey(file.computePathHash()))
             .limit(remainingReadCount)
             .toList();
     remainingReadCount -= unexamined.size();
-    Map<DataFile, Instant> dropTimes = new ConcurrentHashMap<>();
+    unreadableHashes.clear();
     var unused =
         Transfers.runConcurrently(
             unexamined,
@@ -95,23 +95,43 @@ final class DroppedColumnTracker {
                                 file.computePathHash(),
                                 drop.map(ColumnDrop::timestampMs).orElse(NO_DROP));
                           } else {
-                            // The rewrite reports an unreadable file, and continues with the
-                            // others.
-                            dropTimes.put(
-                                file, Instant.ofEpochMilli(search.drops().get(0).timestampMs()));
+                            unreadableHashes.add(file.computePathHash());
                           }
                           return file;
                         }));
-    filesByPartition.put(
-        partition,
-        new ExaminedFiles(
-            ImmutableLongArray.copyOf(timesByHash.keySet()),
-            ImmutableLongArray.copyOf(timesByHash.values())));
-    if (timesByHash.size() < files.size()) {
-      unexaminedCounts.put(partition, files.size() - timesByHash.size());
+
+    for (List<DataFile> files : partitions) {
+      Partition partition = files.get(0).getPartition();
+      List<Long> hashes =
+          files.stream().map(DataFile::computePathHash).filter(timesByHash::containsKey).toList();
+      filesByPartition.put(
+          partition,
+          new ExaminedFiles(
+              ImmutableLongArray.copyOf(hashes),
+              ImmutableLongArray.copyOf(
+                  hashes.stream().mapToLong(hash -> requireNonNull(timesByHash.get(hash))))));
+      if (hashes.size() < files.size()) {
+        unexaminedCounts.put(partition, files.size() - hashes.size());
+      }
     }
+  }
+
+  /**
+   * Returns the time of the oldest drop for those {@code files} that are known to store a dropped
+   * column. They are one partition of the last call of {@link #examinePartitions}.
+   */
+  Map<DataFile, Instant> findDropTimes(List<DataFile> files) {
+    if (search.drops().isEmpty()) {
+      return Map.of();
+    }
+    Map<Long, Long> timesByHash = getExaminedTimes(files.get(0).getPartition());
+    Map<DataFile, Instant> dropTimes = new HashMap<>();
     for (DataFile file : files) {
-      long timeMs = timesByHash.getOrDefault(file.computePathHash(), NO_DROP);
+      // The rewrite reports an unreadable file, and continues with the others.
+      long timeMs =
+          unreadableHashes.contains(file.computePathHash())
+              ? search.drops().get(0).timestampMs()
+              : timesByHash.getOrDefault(file.computePathHash(), NO_DROP);
       if (timeMs != NO_DROP) {
         dropTimes.put(file, Instant.ofEpochMilli(timeMs));
       }
@@ -120,7 +140,7 @@ final class DroppedColumnTracker {
   }
 
   private Map<Long, Long> getExaminedTimes(Partition partition) {
-    Map<Long, Long> timesByHash = new ConcurrentHashMap<>();
+    Map<Long, Long> timesByHash = new HashMap<>();
     ExaminedFiles examined = filesByPartition.get(partition);
     for (int index = 0; examined != null && index < examined.pathHashes().length(); index++) {
       timesByHash.put(examined.pathHashes().get(index), examined.dropTimesMs().get(index));

@@ -22,9 +22,11 @@ import io.tablelog.core.file.Partition;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.jobs.compaction.PartitionPlan.Summary;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -44,6 +46,9 @@ import org.jspecify.annotations.Nullable;
 final class PartitionTracker {
   /** Bounds the size of a predicate. */
   static final int MAX_SCANNED_PARTITION_COUNT = 1000;
+
+  /** Small partitions are examined together, so that their footers are read concurrently. */
+  private static final int BATCH_FILE_COUNT = 1024;
 
   /** Beyond this, a scan of the table is cheaper than reading its changes. */
   private static final long MAX_REPLAYED_VERSION_COUNT = 100_000;
@@ -180,16 +185,16 @@ final class PartitionTracker {
                 .withStatistics(StatisticsSelection.of(Set.of()))
                 .iterateFiles(Predicates.and(planner.options().filter(), predicate))
                 .iterator());
-    while (files.hasNext()) {
-      Partition partition = requireNonNull(files.peek()).getPartition();
-      List<DataFile> partitionFiles = new ArrayList<>();
-      while (files.hasNext() && requireNonNull(files.peek()).isInPartition(partition)) {
-        partitionFiles.add(files.next());
-      }
-      // The scan has only some files of an overlapping partition of another specification.
-      if (requested != null && !requested.contains(partition)) {
+    Deque<List<DataFile>> examined = new ArrayDeque<>();
+    while (files.hasNext() || !examined.isEmpty()) {
+      if (examined.isEmpty()) {
+        List<List<DataFile>> batch = readPartitions(files, requested);
+        planner.purgeSchedule().examinePartitions(batch);
+        examined.addAll(batch);
         continue;
       }
+      List<DataFile> partitionFiles = examined.remove();
+      Partition partition = partitionFiles.get(0).getPartition();
       Summary previous = summaries.remove(partition);
       Instant lastWriteTime =
           previous == null || writtenPartitions.contains(partition)
@@ -214,6 +219,26 @@ final class PartitionTracker {
       consumer.accept(plan);
     }
     return planned;
+  }
+
+  /** Returns the next whole partitions of {@code files} that are {@code requested}. */
+  private static List<List<DataFile>> readPartitions(
+      PeekingIterator<DataFile> files, @Nullable Set<Partition> requested) {
+    List<List<DataFile>> batch = new ArrayList<>();
+    int fileCount = 0;
+    while (files.hasNext() && fileCount < BATCH_FILE_COUNT) {
+      Partition partition = requireNonNull(files.peek()).getPartition();
+      List<DataFile> partitionFiles = new ArrayList<>();
+      while (files.hasNext() && requireNonNull(files.peek()).isInPartition(partition)) {
+        partitionFiles.add(files.next());
+      }
+      // The scan has only some files of an overlapping partition of another specification.
+      if (requested == null || requested.contains(partition)) {
+        batch.add(partitionFiles);
+        fileCount += partitionFiles.size();
+      }
+    }
+    return batch;
   }
 
   private static boolean isUnchangedSince(DataFile file, long version, Instant time) {

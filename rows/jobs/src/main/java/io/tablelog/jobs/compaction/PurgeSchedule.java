@@ -43,6 +43,13 @@ record PurgeSchedule(Duration purgeAge, @Nullable DroppedColumnTracker droppedCo
         droppedColumns);
   }
 
+  /** Does the I/O for {@link #findDeadlines} of each of {@code partitions}. */
+  void examinePartitions(List<List<DataFile>> partitions) {
+    if (droppedColumns != null) {
+      droppedColumns.examinePartitions(partitions);
+    }
+  }
+
   /** Returns the deadlines of those {@code files}, of one partition, that store deleted values. */
   Map<DataFile, Instant> findDeadlines(List<DataFile> files, Instant now) {
     Map<DataFile, Instant> deadlines = new HashMap<>();
