@@ -1,7 +1,8 @@
 package io.tablelog.maintenance;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tablelog.client.TablelogException;
-import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileRedaction;
 import io.tablelog.core.file.Partition;
@@ -12,7 +13,10 @@ import io.tablelog.core.schema.PartitionField;
 import io.tablelog.core.schema.PartitionSpec;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.importing.FileInspector;
-import io.tablelog.parquet.format.ParquetFooter;
+import io.tablelog.parquet.batch.RowBatch;
+import io.tablelog.parquet.batch.ScalarVector;
+import io.tablelog.parquet.read.OpenedFile;
+import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.DamagedObjectException;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
@@ -21,18 +25,23 @@ import io.tablelog.storage.ObjectNotFoundException;
 import io.tablelog.storage.ObjectStore;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Describes the redacted files of {@code replay} again. The content hash in the log confirms a
  * description. Without that confirmation, a file gets no statistics, and only partition values that
- * its footer or a later log entry states.
+ * its first row or a later log entry states.
  */
 record FileRecovery(
     RedactedReplay replay, ObjectStore tableStore, FileStores fileStores, ZoneId importTimeZone) {
@@ -41,10 +50,7 @@ record FileRecovery(
 
   /** Describes all files or throws, and returns the number of those that lose their statistics. */
   long describeFiles() {
-    List<DataFile> descriptions =
-        describeAll(
-            replay.listRedactedFiles().stream().filter(file -> file.findUpload() != null).toList(),
-            this::describeOwnFile);
+    List<DataFile> descriptions = describeOwnFiles();
     descriptions.stream()
         .filter(file -> !file.omitsStatistics())
         .forEach(replay::acceptDescription);
@@ -69,25 +75,42 @@ record FileRecovery(
     return unconfirmedCount;
   }
 
-  private CompletableFuture<Optional<DataFile>> describeOwnFile(DataFile redacted) {
-    return ParquetFooter.readObject(tableStore, redacted.getPhysicalPath(), redacted.getByteCount())
-        .thenApply(footer -> describeOwnFile(redacted, footer));
+  private List<DataFile> describeOwnFiles() {
+    List<DataFile> files =
+        replay.listRedactedFiles().stream().filter(file -> file.findUpload() != null).toList();
+    if (files.isEmpty()) {
+      return List.of();
+    }
+    TableReader reader = new TableReader(replay.listDefinitions().get(0), tableStore, fileStores);
+    // Reading a row blocks, so it must not run on a thread of the store.
+    ExecutorService executor = Executors.newCachedThreadPool();
+    try {
+      return describeAll(
+          files,
+          file ->
+              reader
+                  .readFooter(file)
+                  .thenApplyAsync(opened -> describeOwnFile(reader, opened), executor));
+    } finally {
+      executor.shutdownNow();
+    }
   }
 
-  private Optional<DataFile> describeOwnFile(DataFile redacted, ParquetFooter footer) {
-    List<TableDefinition> definitions = replay.listDefinitions();
-    if (footer.getRowCount() != redacted.getPhysicalRowCount()) {
-      return Optional.empty();
-    }
-    for (TableDefinition definition : definitions) {
+  private Optional<DataFile> describeOwnFile(TableReader reader, OpenedFile opened) {
+    DataFile redacted = opened.file();
+    Map<PartitionSpec, Optional<Partition>> partitions = new HashMap<>();
+    // Any definition may have selected the columns that have statistics.
+    for (TableDefinition definition : replay.listDefinitions()) {
       for (PartitionSpec spec : definition.getPartitioning().specs()) {
-        TableDefinition written = definition.withPartitionSpec(spec);
         Optional<DataFile> confirmed =
-            findPartition(redacted, footer, written)
+            partitions
+                .computeIfAbsent(spec, unused -> readPartition(reader, opened, spec))
                 .map(
                     partition ->
-                        footer
-                            .describeFile(written, redacted.hasFieldIds())
+                        opened
+                            .footer()
+                            .describeFile(
+                                definition.withPartitionSpec(spec), redacted.hasFieldIds())
                             .setPath(redacted.getPhysicalPath())
                             .setPartition(partition)
                             .build())
@@ -97,42 +120,41 @@ record FileRecovery(
         }
       }
     }
-    // Only the content hash shows a file's specification, and that a bound was not truncated.
-    boolean needsConfirmation =
-        definitions.stream()
-            .anyMatch(
-                definition ->
-                    definition.getPartitioning().hasEvolved()
-                        || definition.getPartitionSpec().hasTransforms());
-    return needsConfirmation
+    // Only the content hash shows which of several specifications a file has.
+    return partitions.size() > 1
         ? Optional.empty()
-        : findPartition(redacted, footer, definitions.get(0))
+        : partitions
+            .values()
+            .iterator()
+            .next()
             .map(partition -> FileRedaction.restorePartition(redacted, partition));
   }
 
-  private static Optional<Partition> findPartition(
-      DataFile file, ParquetFooter footer, TableDefinition definition) {
+  /**
+   * Returns the partition of the first row, if the file stores its source columns. The bounds in a
+   * footer may be truncated or absent.
+   */
+  private static Optional<Partition> readPartition(
+      TableReader reader, OpenedFile opened, PartitionSpec spec) {
+    TableDefinition definition = reader.getDefinition();
     Partition partition = Partition.EMPTY;
-    for (PartitionField partitionField : definition.getPartitionSpec().fields()) {
-      Field field = definition.getSchema().getField(partitionField.sourceId());
-      ColumnStatistics statistics =
-          footer
+    for (PartitionField field : spec.fields()) {
+      Field source = definition.getSchema().getFieldsById().get(field.sourceId());
+      if (source == null
+          || opened.footer().getRowCount() == 0
+          || opened
+              .footer()
               .getRoot()
-              .findChild(field, definition, file.hasFieldIds())
-              .map(column -> footer.computeStatistics(column, field.id()))
-              .orElse(null);
-      if (statistics == null
-          || (partitionField.isIdentity()
-              && !FileInspector.hasSingleValue(
-                  statistics, statistics.lowerBound(), footer.getRowCount()))) {
+              .findChild(source, definition, opened.file().hasFieldIds())
+              .isEmpty()) {
         return Optional.empty();
       }
+      RowBatch row =
+          reader.openRows(opened, List.of(source), RoaringBitmap.bitmapOf(0)).readBatch();
+      ScalarVector values = (ScalarVector) requireNonNull(row).getColumn(0);
       partition =
           partition.appendValue(
-              partitionField,
-              statistics.lowerBound() == null
-                  ? null
-                  : partitionField.applyTransform(statistics.lowerBound()));
+              field, values.isNull(0) ? null : field.applyTransform(values.getValue(0)));
     }
     return Optional.of(partition);
   }

@@ -30,6 +30,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -104,6 +105,36 @@ class TableRepairTest extends WarehouseTest {
             Lists.transform(
                 catalog.loadTable("t").getSnapshot().scanFiles(Predicates.alwaysTrue()),
                 DataFile::toBytes))
+        .containsExactlyElementsOf(Lists.transform(expected, DataFile::toBytes));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"note", "bucket(16, note)", "truncate(2, note), day(seen)"})
+  void restoresPartitionValuesThatNoFooterShows(String partitioning) {
+    appendFiles(0, 1, 20);
+    table.alterTable(
+        SchemaChange.addColumn("note", PrimitiveType.STRING),
+        SchemaChange.addColumn("seen", PrimitiveType.TIMESTAMP));
+    table.alterTable(SchemaChange.setPartitioning(partitioning));
+    String note = "long".repeat(75);
+    List<List<Object>> rows =
+        List.of(
+            List.of(50, 1, note, Instant.ofEpochSecond(1)),
+            List.of(51, 2, note, Instant.ofEpochSecond(2)),
+            Arrays.asList(52, 3, null, null));
+    engine.appendRows(table, RowSource.ofRows(rows)).commitWithoutBatchId();
+    expectedIds.addAll(List.of(50, 51, 52));
+    deleteRow(0);
+    catalog.cleanupTable("t", ERASE_NOW);
+    List<DataFile> expected = table.getSnapshot().scanFiles(Predicates.alwaysTrue());
+    deleteBaselineAndCheckpoints();
+
+    assertThat(runRepair().filesWithoutStatisticsCount()).isZero();
+
+    assertRepaired();
+    assertThat(
+            Lists.transform(
+                table.getSnapshot().scanFiles(Predicates.alwaysTrue()), DataFile::toBytes))
         .containsExactlyElementsOf(Lists.transform(expected, DataFile::toBytes));
   }
 

@@ -273,7 +273,7 @@ public final class FileInspector {
   }
 
   /** Returns whether {@code statistics} show that all {@code rowCount} rows have {@code value}. */
-  public static boolean hasSingleValue(
+  private static boolean hasSingleValue(
       ColumnStatistics statistics, @Nullable Value value, long rowCount) {
     return value == null
         ? statistics.nullCount() == rowCount
