@@ -9,8 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The effect of a group's changes on one key. */
 final class KeyState {
+  /** Rows without ids are in the order in which an upgrade would number them. */
   private static final Comparator<StoredRow> PRECEDENCE =
-      Comparator.comparingLong(StoredRow::sequence).thenComparingLong(StoredRow::rowId);
+      Comparator.comparingLong(StoredRow::sequence)
+          .thenComparingLong(StoredRow::rowId)
+          .thenComparing(StoredRow::file)
+          .thenComparingInt(StoredRow::position);
 
   /** An upsert, with the earlier ones that may supply the columns which it omits. */
   static final class Upsert {

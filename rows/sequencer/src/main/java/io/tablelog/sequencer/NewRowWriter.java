@@ -97,7 +97,9 @@ final class NewRowWriter {
     }
     // The commit replaces a null with a new row id, and with its own version.
     StoredRow old = state.findOldRow();
-    output.getColumn(batchColumns.length).appendObject(old == null ? null : old.rowId());
+    output
+        .getColumn(batchColumns.length)
+        .appendObject(old == null || old.rowId() == StoredRow.NO_ROW_ID ? null : old.rowId());
     output.getColumn(batchColumns.length + 1).appendNull();
     output.finishRows(1);
     if (output.getRowCount() == RowBatch.TARGET_ROW_COUNT

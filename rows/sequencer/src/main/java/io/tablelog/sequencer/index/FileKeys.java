@@ -65,12 +65,13 @@ final class FileKeys {
       int rowIdColumn = rows.getFields().size() - 1;
       int sequenceColumn = keys.getKeys().getFields().size();
       LongVector sequences = (LongVector) rows.getColumn(sequenceColumn);
+      LongVector rowIds = (LongVector) rows.getColumn(rowIdColumn);
       return new StoredRow(
           keyNumber,
           file,
           deletedPositions,
           positions[rowIndex],
-          ((LongVector) rows.getColumn(rowIdColumn)).getLong(rowIndex),
+          rowIds.isNull(rowIndex) ? StoredRow.NO_ROW_ID : rowIds.getLong(rowIndex),
           sequenceColumn == rowIdColumn || sequences.isNull(rowIndex)
               ? StoredRow.NO_SEQUENCE
               : sequences.getLong(rowIndex));

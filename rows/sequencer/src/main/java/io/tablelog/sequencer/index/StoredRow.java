@@ -8,6 +8,7 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param keyNumber the number of the row's key in the {@link KeySet} of the search
  * @param deletedPositions the content of the file's current vector, which must not be changed
+ * @param rowId the row id, or {@link #NO_ROW_ID}
  * @param sequence the value of the sequence column, or {@link #NO_SEQUENCE}
  */
 public record StoredRow(
@@ -19,4 +20,7 @@ public record StoredRow(
     long sequence) {
   /** Stands for a null, and for every value in a table without a sequence column. */
   public static final long NO_SEQUENCE = Long.MIN_VALUE;
+
+  /** Stands for the id that an unfinished upgrade has yet to assign, above all existing ones. */
+  public static final long NO_ROW_ID = Long.MAX_VALUE;
 }
