@@ -104,9 +104,19 @@ class ReplayReadTest extends StreamFixture {
   }
 
   @Test
+  void givesTheRemainingWriteTheOriginalRowsAfterACommitWithACustomSourceId() throws Exception {
+    writeOptions = Map.of("source-id", "custom");
+    failAfterFirstWrite();
+    appendUnseenRows("seen", "output");
+    assertOutput("2", "3");
+  }
+
+  @Test
   void refusesOnlyARemainingWriteAfterACommitWithACustomSourceId() throws Exception {
     writeOptions = Map.of("source-id", "custom");
     failAfterFirstWrite();
+    // A checkpoint of an earlier release lacks this file.
+    deleteFromCheckpoint("tablelog-static-reads");
     assertThatThrownBy(() -> appendUnseenRows("seen", "output"))
         .hasStackTraceContaining(INEXACT_REPLAY_ERROR);
     appendUnseenRows("seen");

@@ -244,8 +244,9 @@ class StreamRecoveryTest extends StreamFixture {
 
   @ParameterizedTest
   @CsvSource({
-    "'JOIN users USING (id)', true, true",
-    "'JOIN users USING (id)', false, true",
+    "'JOIN parquet_users USING (id)', true, true",
+    "'JOIN parquet_users USING (id)', false, true",
+    "'JOIN users USING (id)', true, false",
     "'WHERE rand() < id', true, true",
     "'JOIN range(9) USING (id)', true, false",
     "'WHERE id > 0', false, false"
@@ -253,6 +254,9 @@ class StreamRecoveryTest extends StreamFixture {
   void refusesToEvaluateACommittedReplayIfItsStateCanDiffer(
       String clause, boolean countsFirst, boolean isRefused) throws Exception {
     runSql("CREATE TABLE users AS SELECT id FROM range(9)");
+    String parquetDirectory = directory.resolve("parquet").toString();
+    spark.range(9).write().parquet(parquetDirectory);
+    spark.read().parquet(parquetDirectory).createOrReplaceTempView("parquet_users");
     readInput().createOrReplaceTempView("events");
     Dataset<Row> input = spark.sql("SELECT * FROM events " + clause).dropDuplicates();
     VoidFunction2<Dataset<Row>, Long> countAndAppend =

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import io.tablelog.client.Catalog;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -84,6 +85,15 @@ public final class DriverResources extends SparkListener {
             key -> Warehouse.openWarehouse(catalogName, options, storageSettings, context));
     catalogs.add(new NamedWarehouse(catalogName, warehouse));
     return warehouse;
+  }
+
+  /** Returns the name of a Spark catalog that has used the connection {@code catalog}. */
+  public String getCatalogName(Catalog catalog) {
+    return catalogs.stream()
+        .filter(named -> named.warehouse().getCatalog().equals(catalog))
+        .map(NamedWarehouse::catalogName)
+        .findAny()
+        .orElseThrow();
   }
 
   /**

@@ -96,6 +96,13 @@ public final class Warehouse {
     return resolvedLocation;
   }
 
+  /**
+   * Returns the location of a table, which need not exist, without the warehouse's symbolic links.
+   */
+  public static String resolveTableLocation(Catalog catalog, String tableName) {
+    return TableVersion.resolveLocation(catalog.getObjectStore().getLocation("")) + "/" + tableName;
+  }
+
   public void dropTable(String name) {
     try {
       catalog.dropTable(name);

@@ -90,13 +90,12 @@ public final class BatchIds {
   /** Commits {@code job} under the batch id of {@link #takeBatchId}. */
   public static JobResult commitJob(Job job, Map<String, String> options) {
     Optional<BatchId> batch = takeBatchId(options);
-    Optional<MicroBatch> microBatch = findMicroBatch();
-    if (microBatch.isPresent()) {
+    if (findMicroBatch().isPresent()) {
       checkRetry(job, batch);
-      if (microBatch.get().replayed()
-          && job instanceof TableJob change
+      if (job instanceof TableJob change
           && callInterruptibly(() -> batch.flatMap(change.getTable()::findBatch)).isEmpty()) {
-        ReplayChecks.checkNewWrite(change.getTable().getName());
+        ReplayChecks.checkNewWrite(
+            change.getTable().getCatalog(), change.getTable().getName(), batch);
       }
     }
     JobResult result =

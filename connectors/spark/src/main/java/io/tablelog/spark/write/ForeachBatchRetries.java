@@ -74,8 +74,7 @@ final class ForeachBatchRetries {
     }
     Optional<Committed> duplicate =
         original.map(commit -> origin.get().confirmDuplicate(table, commit, operation));
-    duplicate.ifPresent(
-        unused -> ReplayChecks.of(query.orElseThrow()).recordOwnCommit(table.getName()));
+    duplicate.ifPresent(unused -> ReplayChecks.of(query.orElseThrow()).recordOwnCommit(table));
     return duplicate;
   }
 
@@ -84,7 +83,7 @@ final class ForeachBatchRetries {
       StreamExecution query, Table table, CommittedBatch commit) {
     MicroBatch batch = MicroBatch.of(query);
     if (batch.replayed() && batch.mayPrecedeCommit(table.readCommitTime(commit))) {
-      ReplayChecks.of(query).recordOwnCommit(table.getName());
+      ReplayChecks.of(query).recordOwnCommit(table);
     }
   }
 

@@ -2,6 +2,7 @@ package io.tablelog.spark.write;
 
 import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 
+import com.google.common.collect.Streams;
 import io.tablelog.client.CommittedBatch;
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.Snapshot;
@@ -14,6 +15,7 @@ import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -22,15 +24,18 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.connector.catalog.TableChange;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.execution.streaming.sources.ForeachBatchSink;
 import org.apache.spark.sql.execution.streaming.sources.WriteToMicroBatchDataSourceV1;
 import scala.PartialFunction;
 
 /**
- * Makes a replayed micro-batch of foreachBatch read each static table as it was before that
- * micro-batch changed it. Otherwise the function's uncommitted writes would get other rows than its
- * committed ones, such as none after an anti-join. The first commit validated the original reads,
- * so they have the same result in the preceding version.
+ * Makes a replayed micro-batch of foreachBatch read the static rows from which it has committed.
+ * Otherwise the function's uncommitted writes would get other rows than its committed ones, such as
+ * none after an anti-join.
+ *
+ * <p>A table that the micro-batch has changed is read at the version before its first commit, which
+ * validated the original reads. Any other table is read at its version in {@link StaticReads}.
  */
 public final class PinReplayReads extends Rule<LogicalPlan> {
   @Override
@@ -40,46 +45,102 @@ public final class PinReplayReads extends Rule<LogicalPlan> {
         && write.batchId().isDefined())) {
       return plan;
     }
-    return StreamingQueries.findCurrentQuery()
-        .filter(
-            query ->
-                MicroBatch.of(query).replayed() && !ReplayChecks.of(query).acceptsInexactReplay())
-        .map(
-            query ->
-                plan.transformUpWithSubqueries(
-                    PartialFunction.fromFunction(
-                        node -> pinRelation(node, MicroBatch.of(query), ReplayChecks.of(query)))))
-        .orElse(plan);
+    StreamExecution query = StreamingQueries.findCurrentQuery().orElse(null);
+    if (query == null) {
+      return plan;
+    }
+    MicroBatch batch = MicroBatch.of(query);
+    ReplayChecks checks = ReplayChecks.of(query);
+    boolean pinsReads = batch.replayed() && !checks.acceptsInexactReplay();
+    Map<String, Long> originalVersions =
+        pinsReads ? callInterruptibly(() -> checks.loadOriginalVersions(query)) : Map.of();
+    return plan.transformUpWithSubqueries(
+        PartialFunction.fromFunction(
+            node -> {
+              TableVersion head = VersionedTable.findHeadVersion(node).orElse(null);
+              if (head == null) {
+                return node;
+              }
+              checks.recordRead(head);
+              return pinsReads
+                  ? pinRelation((DataSourceV2Relation) node, head, batch, originalVersions, checks)
+                  : node;
+            }));
   }
 
-  private static LogicalPlan pinRelation(LogicalPlan node, MicroBatch batch, ReplayChecks checks) {
-    TableVersion head = VersionedTable.findHeadVersion(node).orElse(null);
-    if (head == null) {
-      return node;
+  private static LogicalPlan pinRelation(
+      DataSourceV2Relation relation,
+      TableVersion head,
+      MicroBatch batch,
+      Map<String, Long> originalVersions,
+      ReplayChecks checks) {
+    Optional<Long> ownVersion = callInterruptibly(() -> findFirstOwnVersion(head, batch, checks));
+    if (ownVersion.isPresent()) {
+      return pinBeforeCommit(relation, head, ownVersion.get(), checks);
     }
-    String tableName = head.table().getName();
-    Long ownVersion =
-        callInterruptibly(() -> findFirstOwnVersion(head, batch, checks)).orElse(null);
-    if (ownVersion == null) {
-      checks.recordHeadRead(tableName);
-      return node;
+    Long originalVersion = originalVersions.get(ReplayChecks.getLocation(head.table()));
+    if (originalVersion != null) {
+      return pinOriginalVersion(relation, head, originalVersion, checks);
     }
-    var relation = (DataSourceV2Relation) node;
-    TableVersion earlier =
-        callInterruptibly(() -> findSnapshot(() -> head.table().getSnapshotAt(ownVersion - 1)))
-            .flatMap(
-                snapshot -> adaptSchema((VersionedTable) relation.table(), head.travelTo(snapshot)))
-            .orElse(null);
+    checks.recordHeadRead(head.table());
+    return relation;
+  }
+
+  private static LogicalPlan pinOriginalVersion(
+      DataSourceV2Relation relation, TableVersion head, long version, ReplayChecks checks) {
+    TableVersion original = findEarlierVersion(relation, head, version).orElse(null);
+    if (original == null) {
+      checks.recordUnavailableVersion(head.table(), version);
+      return relation;
+    }
+    if (original.getCommittedSchema().equals(head.getCommittedSchema())) {
+      checks.recordUnreadHead(head);
+      return pinVersion(relation, original, head.withSnapshot(original.snapshot()), checks);
+    }
+    // A write cannot validate reads of another schema, so any later change of rows conflicts.
+    callInterruptibly(
+            () ->
+                Streams.stream(head.table().readHistory(version, head.snapshot().getVersion()))
+                    .filter(PinReplayReads::changesRows)
+                    .findFirst())
+        .ifPresent(entry -> checks.recordUnreadVersion(head.table(), entry.version()));
+    return pinVersion(relation, original, head, checks);
+  }
+
+  private static LogicalPlan pinBeforeCommit(
+      DataSourceV2Relation relation, TableVersion head, long ownVersion, ReplayChecks checks) {
+    TableVersion earlier = findEarlierVersion(relation, head, ownVersion - 1).orElse(null);
     if (earlier == null) {
       checks.refuseReplay(
           "the stream reads table %s, and the version before its own commit in version %s has expired, was replaced, or has other columns"
-              .formatted(tableName, ownVersion));
-      return node;
+              .formatted(head.table().getName(), ownVersion));
+      return relation;
     }
-    LogicalPlan alias = VersionedTable.pinRelation(relation, earlier);
     // ReplayChecks refuses a write to this table if another job has changed it before the head.
-    alias.children().head().setTagValue(ReadSet.VALIDATED_VERSION, head);
+    return pinVersion(relation, earlier, head, checks);
+  }
+
+  private static LogicalPlan pinVersion(
+      DataSourceV2Relation relation,
+      TableVersion version,
+      TableVersion validatedVersion,
+      ReplayChecks checks) {
+    checks.recordRead(version);
+    LogicalPlan alias = VersionedTable.pinRelation(relation, version);
+    alias.children().head().setTagValue(ReadSet.VALIDATED_VERSION, validatedVersion);
     return alias;
+  }
+
+  private static Optional<TableVersion> findEarlierVersion(
+      DataSourceV2Relation relation, TableVersion head, long version) {
+    return callInterruptibly(() -> findSnapshot(() -> head.table().getSnapshotAt(version)))
+        .flatMap(
+            snapshot -> adaptSchema((VersionedTable) relation.table(), head.travelTo(snapshot)));
+  }
+
+  private static boolean changesRows(HistoryEntry entry) {
+    return entry.kind() != HistoryEntry.Kind.COMPACTION
+        && entry.added().fileCount() + entry.removed().fileCount() > 0;
   }
 
   /**
@@ -112,9 +173,8 @@ public final class PinReplayReads extends Rule<LogicalPlan> {
       }
       if (ownVersion.isPresent()
           && !sourceIds.equals(Set.of(batch.getSourceId()))
-          && entry.kind() != HistoryEntry.Kind.COMPACTION
-          && entry.added().fileCount() + entry.removed().fileCount() > 0) {
-        checks.recordUnreadVersion(table.getName(), entry.version());
+          && changesRows(entry)) {
+        checks.recordUnreadVersion(table, entry.version());
       }
     }
     return ownVersion;

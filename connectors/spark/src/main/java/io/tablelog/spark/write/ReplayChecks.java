@@ -1,10 +1,22 @@
 package io.tablelog.spark.write;
 
+import static io.tablelog.spark.session.Interrupts.runInterruptibly;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Splitter;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.Table;
+import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.session.StreamingQueries;
+import io.tablelog.spark.session.TableVersion;
+import io.tablelog.spark.session.Warehouse;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
@@ -21,9 +33,16 @@ final class ReplayChecks {
 
   private final String microBatchName;
   private final boolean acceptsInexactReplay;
+  // The keys of these collections are results of getLocation.
   private final Set<String> committedTables = ConcurrentHashMap.newKeySet();
   private final Set<String> tablesReadAtHead = ConcurrentHashMap.newKeySet();
+  private final Map<String, Long> readVersionsByTable = new ConcurrentHashMap<>();
   private final Map<String, Long> unreadVersionsByTable = new ConcurrentHashMap<>();
+  private final Map<String, Long> unavailableVersionsByTable = new ConcurrentHashMap<>();
+  private final Map<String, TableVersion> unreadHeadsByTable = new ConcurrentHashMap<>();
+
+  private final List<StaticReads.Write> storedWrites = new ArrayList<>();
+  private volatile boolean areStoredReadsFinal;
 
   private ReplayChecks(StreamExecution query) {
     microBatchName = query.id() + "/" + query.getLatestExecutionContext().batchId();
@@ -39,24 +58,83 @@ final class ReplayChecks {
     return BY_CONTEXT.get(query.getLatestExecutionContext(), unused -> new ReplayChecks(query));
   }
 
-  /** Checks a write to {@code tableName} that no attempt has committed, if it is in a stream. */
-  static void checkNewWrite(String tableName) {
-    StreamingQueries.findCurrentQuery().ifPresent(query -> of(query).checkReads(tableName));
+  /** Must precede each write that no attempt has committed. It does nothing outside a stream. */
+  static void checkNewWrite(Catalog catalog, String tableName, Optional<BatchId> batch) {
+    StreamExecution query = StreamingQueries.findCurrentQuery().orElse(null);
+    if (query == null || of(query).readVersionsByTable.isEmpty()) {
+      return;
+    }
+    runInterruptibly(
+        () -> {
+          of(query).checkReads(Warehouse.resolveTableLocation(catalog, tableName));
+          batch.ifPresent(
+              id -> of(query).storeReads(query, StaticReads.Write.of(catalog, tableName, id)));
+        });
   }
 
-  private void checkReads(String targetName) {
-    Long unreadVersion = unreadVersionsByTable.get(targetName);
+  private synchronized void storeReads(StreamExecution query, StaticReads.Write write) {
+    if (areStoredReadsFinal || storedWrites.stream().anyMatch(StaticReads.Write::mayBeCommitted)) {
+      areStoredReadsFinal = true;
+      return;
+    }
+    storedWrites.add(write);
+    StaticReads.FILE.writeContent(
+        query,
+        new StaticReads(MicroBatch.of(query).getSourceId(), readVersionsByTable, storedWrites),
+        /* overwrites= */ true);
+  }
+
+  /**
+   * Returns the versions that the attempt with the first commit has stored, by {@link
+   * #getLocation}.
+   */
+  Map<String, Long> loadOriginalVersions(StreamExecution query) {
+    Optional<StaticReads> original =
+        StaticReads.FILE
+            .readContent(query)
+            .filter(reads -> reads.microBatchId().equals(MicroBatch.of(query).getSourceId()))
+            .filter(StaticReads::mayHaveCommit);
+    areStoredReadsFinal = original.isPresent();
+    return original.map(StaticReads::versionsByLocation).orElse(Map.of());
+  }
+
+  static String getLocation(Table table) {
+    return Warehouse.resolveTableLocation(table.getCatalog(), table.getName());
+  }
+
+  private void checkReads(String targetLocation) {
+    Long unreadVersion = unreadVersionsByTable.get(targetLocation);
     if (unreadVersion != null) {
       refuseReplay(
-          "the stream reads table %s as it was before its own commit, and a remaining write to that table could overwrite version %s of another job"
-              .formatted(targetName, unreadVersion));
+          "the stream reads table %s as an earlier attempt did, and a remaining write to that table could overwrite version %s of another job"
+              .formatted(targetLocation, unreadVersion));
     }
-    for (String tableName : tablesReadAtHead) {
-      if (committedTables.contains(tableName)) {
+    TableVersion unreadHead = unreadHeadsByTable.get(targetLocation);
+    if (unreadHead != null) {
+      checkUnchangedReads(unreadHead);
+    }
+    unavailableVersionsByTable.forEach(
+        (location, version) ->
+            refuseReplay(
+                "a committed write got its rows from version %s of table %s, which has expired, was replaced, or has other columns"
+                    .formatted(version, location)));
+    for (String location : tablesReadAtHead) {
+      if (committedTables.contains(location)) {
         refuseReplay(
-            "the stream reads table %s including its own commit, which has a custom source-id, so a remaining write could get other rows"
-                .formatted(tableName));
+            "the stream reads table %s including its own commit, whose source id names no micro-batch, so a remaining write could get other rows"
+                .formatted(location));
       }
+    }
+  }
+
+  /** The write would fail with the same conflict after every restart. */
+  private void checkUnchangedReads(TableVersion head) {
+    try {
+      ReadSet.createEmpty(head).addUnchangedReads(ReadSet.findMicroBatchReads(head));
+    } catch (CommitConflictException e) {
+      refuseReplay(
+          "a remaining write to table %s depends on rows that have changed since an earlier attempt read them (%s)"
+              .formatted(head.table().getName(), e.getMessage()));
     }
   }
 
@@ -64,22 +142,37 @@ final class ReplayChecks {
     return acceptsInexactReplay;
   }
 
-  /** Records that another attempt of the micro-batch has committed to {@code tableName}. */
-  void recordOwnCommit(String tableName) {
-    committedTables.add(tableName);
+  /** Records that another attempt of the micro-batch has committed to {@code table}. */
+  void recordOwnCommit(Table table) {
+    committedTables.add(getLocation(table));
   }
 
   boolean hasOwnCommit() {
     return !committedTables.isEmpty();
   }
 
-  void recordHeadRead(String tableName) {
-    tablesReadAtHead.add(tableName);
+  void recordRead(TableVersion version) {
+    readVersionsByTable.put(getLocation(version.table()), version.snapshot().getVersion());
   }
 
-  /** Records that the stream reads {@code tableName} without another job's {@code version}. */
-  void recordUnreadVersion(String tableName, long version) {
-    unreadVersionsByTable.putIfAbsent(tableName, version);
+  /** Records that a replay reads the head of {@code table}, whatever an earlier attempt read. */
+  void recordHeadRead(Table table) {
+    tablesReadAtHead.add(getLocation(table));
+  }
+
+  /** Records that the stream reads {@code table} without another job's {@code version}. */
+  void recordUnreadVersion(Table table, long version) {
+    unreadVersionsByTable.putIfAbsent(getLocation(table), version);
+  }
+
+  /** Records that a write validates the stream's reads from a version before {@code head}. */
+  void recordUnreadHead(TableVersion head) {
+    unreadHeadsByTable.put(getLocation(head.table()), head);
+  }
+
+  /** Records that a replay cannot read {@code table} at the original {@code version}. */
+  void recordUnavailableVersion(Table table, long version) {
+    unavailableVersionsByTable.put(getLocation(table), version);
   }
 
   /** Throws, unless the user has accepted an inexact replay of this micro-batch. */

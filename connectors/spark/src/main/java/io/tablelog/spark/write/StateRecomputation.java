@@ -6,6 +6,9 @@ import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.InputFileName;
+import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.execution.LocalTableScanExec;
 import org.apache.spark.sql.execution.RangeExec;
 import org.apache.spark.sql.execution.SparkPlan;
@@ -14,6 +17,7 @@ import org.apache.spark.sql.execution.exchange.ReusedExchangeExec;
 import org.apache.spark.sql.execution.streaming.operators.stateful.StateStoreWriter;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import scala.Function1;
+import scala.PartialFunction;
 import scala.collection.Iterator;
 import scala.reflect.ClassTag;
 
@@ -33,7 +37,7 @@ final class StateRecomputation {
   }
 
   private static boolean isRepeatable(SparkPlan plan, MicroBatch batch) {
-    if (plan.expressions().exists(expression -> !expression.deterministic())
+    if (plan.expressions().exists(expression -> !isDeterministic(expression))
         || plan.subqueries().exists(subquery -> !isRepeatable(subquery, batch))) {
       return false;
     } else if (plan instanceof ReusedExchangeExec reused) {
@@ -47,6 +51,15 @@ final class StateRecomputation {
     return plan instanceof LocalTableScanExec
         || plan instanceof RangeExec
         || plan.logicalLink().exists(source -> source.isStreaming());
+  }
+
+  /** Spark declares input_file_name nondeterministic only to keep it above its scan. */
+  private static boolean isDeterministic(Expression expression) {
+    return expression
+        .transformUp(
+            PartialFunction.fromFunction(
+                node -> node instanceof InputFileName ? Literal.create("", node.dataType()) : node))
+        .deterministic();
   }
 
   /** Must precede each recomputation for a committed micro-batch. */

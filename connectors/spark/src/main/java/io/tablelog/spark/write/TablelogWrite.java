@@ -71,7 +71,7 @@ final class TablelogWrite extends PartitionedWrite implements RetryableWrite {
     List<Expression> conversion =
         InputColumns.addCheck(InputColumns.createConversion(version, info.schema()), condition);
     Optional<BatchId> batch = BatchIds.takeBatchId(info.options());
-    ReplayChecks.checkNewWrite(version.table().getName());
+    ReplayChecks.checkNewWrite(version.table().getCatalog(), version.table().getName(), batch);
     checkLaterBranches(branches, batch);
     ReadSet reads = ReadSet.findReads(version, info.options(), overwrites);
     branches.keySet().stream()
