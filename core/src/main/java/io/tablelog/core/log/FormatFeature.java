@@ -6,6 +6,7 @@ import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.schema.PartitionSpec;
 import io.tablelog.core.schema.PartitioningCodec;
+import io.tablelog.core.schema.TableProperties;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,6 +16,7 @@ import java.util.List;
  */
 public enum FormatFeature {
   PRIMARY_KEYS("primary-keys", Scope.WRITER),
+  REQUIRED_BATCH_IDS("required-batch-ids", Scope.WRITER),
   PARTITION_TRANSFORMS("partition-transforms", Scope.APPENDER),
   PARTITION_EVOLUTION("partition-evolution", Scope.APPENDER),
   BATCH_GROUPS("batch-groups", Scope.READER);
@@ -49,6 +51,7 @@ public enum FormatFeature {
   private boolean isUsedBy(Entry entry, TableDefinitionProto definition) {
     return switch (this) {
       case PRIMARY_KEYS -> definition.hasPrimaryKey();
+      case REQUIRED_BATCH_IDS -> TableProperties.requiresBatchId(definition);
       case PARTITION_TRANSFORMS ->
           definition.getPartitionSpecsCount() > 0
               && PartitioningCodec.decodePartitioning(definition).specs().stream()

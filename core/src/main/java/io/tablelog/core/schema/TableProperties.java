@@ -74,12 +74,20 @@ public final class TableProperties {
    * @throws IllegalArgumentException if {@link #REQUIRE_BATCH_ID} forbids it
    */
   public static void checkBatchIdOptional(TableDefinitionProto definition) {
+    checkArgument(
+        !requiresBatchId(definition),
+        "The table has %s=true, and this write has no batch id. Give it a writer id and, except in Flink, a batch number",
+        REQUIRE_BATCH_ID);
+  }
+
+  /** Returns whether {@link #REQUIRE_BATCH_ID} is true. */
+  public static boolean requiresBatchId(TableDefinitionProto definition) {
     for (var property : definition.getPropertiesList()) {
-      checkArgument(
-          !(property.getKey().equals(REQUIRE_BATCH_ID) && property.getValue().equals("true")),
-          "The table has %s=true, and this write has no batch id. Give it a writer id and, except in Flink, a batch number",
-          REQUIRE_BATCH_ID);
+      if (property.getKey().equals(REQUIRE_BATCH_ID)) {
+        return property.getValue().equals("true");
+      }
     }
+    return false;
   }
 
   /** Returns the table's {@link #TARGET_FILE_SIZE}, which is 128 MiB by default. */

@@ -148,6 +148,31 @@ class FormatVersionTest {
   }
 
   @Test
+  void addsAWriterFeatureWhenBatchIdsBecomeRequired() {
+    assertThat(commitBatchIdProperty("false")).isEqualTo(TableFormats.CURRENT);
+    assertThat(commitBatchIdProperty("true"))
+        .isEqualTo(
+            TableFormats.CURRENT.toBuilder().addWriterFeatures("required-batch-ids").build());
+  }
+
+  private static TableFormat commitBatchIdProperty(String value) {
+    TestTable table = new TestTable();
+    CommitRequest.Builder request = table.createAppend("alter", 1, List.of());
+    request
+        .getRecordBuilder()
+        .getEntryBuilder()
+        .getAlterBuilder()
+        .setBaseDefinitionVersion(1)
+        .setDefinition(table.engine.confirmHead().join().getHeader().getDefinition())
+        .getDefinitionBuilder()
+        .addPropertiesBuilder()
+        .setKey("require-batch-id")
+        .setValue(value);
+    assertThat(table.commitRequest(request).hasAccepted()).isTrue();
+    return table.engine.confirmHead().join().getHeader().getFormat();
+  }
+
+  @Test
   void rejectsAFeatureThatTheCommitterOrTheFormatVersionLacks() {
     TestTable table = new TestTable();
     TestTable unupgraded = new TestTable(1);
