@@ -110,6 +110,12 @@ final class BatchHistory {
         .sendRead(selection.setIncludesPrecedingWriters(true).setBatch(bound))
         .thenCompose(
             response -> {
+              // An empty list is ambiguous. Exactly the releases that list writer ids set
+              // log_checksum.
+              checkState(
+                  response.hasLogChecksum(),
+                  "The server of table %s cannot list writer ids; upgrade the servers before their clients",
+                  session.getName());
               List<String> matches =
                   response.getPrecedingWriterIdsList().stream()
                       .filter(writerId -> writerId.startsWith(prefix))

@@ -218,7 +218,7 @@ public final class Table {
 
   /**
    * Returns the ids with {@code prefix} that have committed a batch, in descending order, without
-   * generated ones. A server of an earlier release reports none.
+   * generated ones.
    */
   public List<String> listWriterIds(String prefix) {
     return Blocking.awaitResult(table.listWriterIds(prefix));

@@ -166,6 +166,17 @@ class CommitOutcomeTest extends InterceptedFixture {
   }
 
   @Test
+  void refusesToListWriterIdsThroughAServerThatIgnoresTheRequest() {
+    readHandler =
+        request ->
+            pool.readSnapshot(request.toBuilder().clearIncludesPrecedingWriters().build())
+                .thenApply(response -> response.toBuilder().clearLogChecksum().build());
+
+    assertThatThrownBy(intercepted.loadTable("tags").join().listWriterIds("spark-")::join)
+        .hasMessageContaining("upgrade the servers");
+  }
+
+  @Test
   void reportsAnUndoneBatchThroughAServerThatListsNoRestores() {
     appendBatch(table, BATCH);
     table.restoreVersion(1);

@@ -42,11 +42,8 @@ public final class DefaultStream {
 
   /** Returns the reason why {@code table} refuses a new stream without a writer id, if it does. */
   public static Optional<String> findRefusal(Table table) {
-    // A server of an earlier release lists no writer ids, but it can look one up.
-    return Stream.concat(
-            Stream.of(WRITER_ID),
-            Stream.of(WRITER_ID + "#", "spark-", "flink-")
-                .flatMap(prefix -> table.listWriterIds(prefix).stream()))
+    return Stream.of(WRITER_ID, "spark-", "flink-")
+        .flatMap(prefix -> table.listWriterIds(prefix).stream().sorted())
         .filter(DEFAULT_IDS.asMatchPredicate())
         .flatMap(writerId -> table.findLastBatch(writerId).stream())
         .findFirst()
