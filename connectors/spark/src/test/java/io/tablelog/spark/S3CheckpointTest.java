@@ -103,6 +103,7 @@ class S3CheckpointTest extends StreamFixture {
 
   @Test
   void fencesADriverBeforeItRunsAMicroBatchWhoseEntryWasPurged() {
+    allowWritesWithoutBatchId();
     CheckpointFileManager successor =
         CheckpointFileManager.create(
             new Path(checkpoint, "offsets"), spark.sessionState().newHadoopConf());
