@@ -22,6 +22,7 @@ Two of nine reads of the call stack, and one of two overwritten fields, were del
 | Mechanism | What it prevents | Why no option or refusal replaces it |
 |---|---|---|
 | `InstallHintRules` sets the analyzer's `hintResolutionRules` | A session with Hive support ignores the hint rules of every extension | Spark's shells enable Hive support by default, so a refusal would stop the guide's first example. If Spark renames the field, such a session fails with an error |
+| `TraceScans` wraps `executeRDD` and `executeColumnarRDD` of a plan's leaves | An overwrite from an RDD would [delete an append](bug-spark-checkpoint-overwrite-loses-append.md) | Validating the session's scans was built, and both lost appends and refused correct programs. If Spark renames the fields, every scan fails with an error |
 | `WriterApi` tells `saveAsTable` from `writeTo.createOrReplace` | An overwrite would remove the partitioning, or a replacement would keep it | The plans are equal, so both ordinary calls would need an option. Under Spark Connect, where the stack shows neither, the statement is refused already |
 | It recognizes `save` | The target would be as old as `max-staleness` allows | `load` makes the same calls, and would lose that setting |
 | It recognizes `toTable` | Spark ignores a stream's `partitionBy` if the table exists | This is the only way to see the clause, and so to refuse a mismatch |

@@ -9,6 +9,7 @@ import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.RowFactory;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,9 @@ class EarlierReadTest extends SparkFixture {
     NESTED_CHECKPOINT,
     RDD,
     BROADCAST_RDD,
+    SUBQUERY_RDD,
+    COUNT_RDD,
+    CACHED_RDD,
     CHECKPOINTED_RDD,
     OBJECT_RDD
   }
@@ -82,6 +86,53 @@ class EarlierReadTest extends SparkFixture {
         MERGE, "INSERT INTO t TABLE v", "INSERT INTO t REPLACE WHERE id < 10 SELECT id + 2 FROM v");
 
     assertIds("3", "4", "20");
+  }
+
+  /** PySpark's {@code toDF} uses the newest session, such as that of a finished foreachBatch. */
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = ".*RDD")
+  void validatesAnRddOfAnotherSession(Copy copy) {
+    for (boolean isAdaptive : List.of(true, false)) {
+      runSql("SET spark.sql.adaptive.enabled=" + isAdaptive);
+      Dataset<Row> rows = copyRows(copy, "TABLE t");
+      JavaRDD<Row> rdd = rows.javaRDD();
+      spark = createSession();
+      spark.createDataFrame(rdd, rows.schema()).createOrReplaceTempView("v");
+      runSql("INSERT INTO t VALUES (2)");
+
+      assertConflict(() -> runSql("INSERT OVERWRITE t TABLE v"));
+    }
+    assertIds("1", "2", "2");
+  }
+
+  @Test
+  void validatesAnRddWhosePlanPrecedesACommitOfItsSession() {
+    List<Dataset<Row>> inputs =
+        List.of(
+            spark.table("t"),
+            spark.sql("SELECT id FROM range(9) EXCEPT SELECT id FROM t WHERE id = 2"));
+    inputs.forEach(rows -> assertThat(rows.collectAsList()).isNotEmpty());
+    runSql("INSERT INTO t VALUES (2)");
+
+    for (Dataset<Row> rows : inputs) {
+      assertConflict(() -> convertThroughRdd(rows).write().mode("overwrite").insertInto("t"));
+    }
+    assertIds("1", "2");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RDD", "BROADCAST_RDD", "SUBQUERY_RDD", "COUNT_RDD"})
+  void ignoresTheQueriesThatAnRddWasNotComputedFrom(Copy copy) {
+    copyRows(copy, "TABLE t");
+    runConcurrently("INSERT OVERWRITE t VALUES (1)").run();
+    assertConflict(() -> runSql("INSERT OVERWRITE t TABLE v"));
+
+    copyRows(copy, "TABLE t");
+    runSql("INSERT OVERWRITE t SELECT id + 1 FROM v");
+    assertIds("2");
+    copyRows(copy, "SELECT 1L AS id");
+    runSql("INSERT OVERWRITE t TABLE v");
+    assertIds("1");
   }
 
   @Test
@@ -162,7 +213,7 @@ class EarlierReadTest extends SparkFixture {
   void replacesTheReadsOfAnRddWithTheDeclaration() {
     assertIds("1");
     runConcurrently("INSERT INTO t VALUES (2)").run();
-    copyRows(Copy.RDD, "TABLE t");
+    copyRows(Copy.CHECKPOINTED_RDD, "TABLE t");
 
     assertConflict(() -> runSql("INSERT OVERWRITE t TABLE v"));
     runSql(
@@ -186,6 +237,10 @@ class EarlierReadTest extends SparkFixture {
           case BROADCAST_RDD ->
               spark.createDataFrame(
                   spark.range(9).join(rows.hint("broadcast"), "id").rdd(), rows.schema());
+          case SUBQUERY_RDD ->
+              convertThroughRdd(spark.sql("SELECT (SELECT max(id) FROM (%s)) id".formatted(query)));
+          case COUNT_RDD -> convertThroughRdd(rows.selectExpr("count(*) AS id"));
+          case CACHED_RDD -> convertThroughRdd(rows.distinct().cache());
           case CHECKPOINTED_RDD -> {
             JavaRDD<Row> rdd = rows.javaRDD().map(row -> row);
             rdd.checkpoint();
@@ -197,6 +252,13 @@ class EarlierReadTest extends SparkFixture {
         };
     result.createOrReplaceTempView("v");
     return result;
+  }
+
+  /** Like PySpark's {@code rdd}, this reuses any plan that {@code rows} has. */
+  private Dataset<Row> convertThroughRdd(Dataset<Row> rows) {
+    return spark.createDataFrame(
+        rows.queryExecution().toRdd().toJavaRDD().map(row -> RowFactory.create(row.getLong(0))),
+        rows.schema());
   }
 
   private static void assertConflict(ThrowingCallable write) {

@@ -2,7 +2,7 @@ package io.tablelog.spark.extension;
 
 import io.tablelog.spark.checkpoint.StoreCheckpointFileManager;
 import io.tablelog.spark.read.RddReads;
-import io.tablelog.spark.read.SessionReads;
+import io.tablelog.spark.read.TraceScans;
 import io.tablelog.spark.write.HideOverwriteConditions;
 import io.tablelog.spark.write.KeepCommittedState;
 import io.tablelog.spark.write.PinReplayReads;
@@ -37,7 +37,6 @@ final class SessionRules {
     createHintRules().forEach(rule -> extensions.injectHintResolutionRule(session -> rule));
     extensions.injectResolutionRule(InstallHintRules::new);
     extensions.injectPreCBORule(session -> new HideOverwriteConditions());
-    extensions.injectPlannerStrategy(session -> new SessionReads.RecordScans());
     extensions.injectPlannerStrategy(session -> new SkipCommittedWrites());
     extensions.injectCheckRule(session -> CheckStatements::checkProvider);
     extensions.injectCheckRule(session -> RddReads::recordOrigin);
@@ -53,6 +52,7 @@ final class SessionRules {
     extensions.injectPlannerStrategy(session -> new SerializeCacheRefreshes());
     extensions.injectPlannerStrategy(session -> new KeepCachedNaNs());
     extensions.injectOptimizerRule(session -> new AvoidPushdownFailures());
+    extensions.injectColumnar(session -> new TraceScans());
     extensions.injectColumnar(session -> new KeepCommittedState());
   }
 }

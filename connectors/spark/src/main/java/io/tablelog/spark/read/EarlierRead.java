@@ -29,6 +29,10 @@ final class EarlierRead {
     return new EarlierRead(new TableRead(declared, Predicates.alwaysTrue(), false), false);
   }
 
+  TableRead getScan() {
+    return scan;
+  }
+
   boolean isMicroBatchRead() {
     return isMicroBatchRead;
   }

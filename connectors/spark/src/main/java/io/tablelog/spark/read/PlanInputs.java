@@ -96,7 +96,7 @@ final class PlanInputs {
    * Returns the plan from which Spark derived {@code physical}. Spark moves an analyzed plan to
    * other versions of its tables before it optimizes it.
    */
-  private static Optional<LogicalPlan> findOptimizedPlan(SparkPlan physical) {
+  static Optional<LogicalPlan> findOptimizedPlan(SparkPlan physical) {
     if (physical instanceof AdaptiveSparkPlanExec adaptive) {
       return findOptimizedPlan(adaptive.inputPlan());
     }

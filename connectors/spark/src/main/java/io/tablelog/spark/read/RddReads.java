@@ -9,25 +9,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.spark.Dependency;
+import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.LogicalRDD;
-import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecutionRDD;
 import org.apache.spark.sql.execution.streaming.runtime.IncrementalExecution;
 import scala.runtime.BoxedUnit;
 
 /** Finds the scans from which an RDD was computed. */
 public final class RddReads {
-  /** For checkpoints and micro-batches. A stored plan would keep earlier checkpoints reachable. */
+  /**
+   * For scans, checkpoints and micro-batches. A stored plan would keep earlier checkpoints
+   * reachable.
+   */
   private static final Map<RDD<?>, Set<EarlierRead>> EXACT_READS =
       new MapMaker().weakKeys().makeMap();
 
-  /**
-   * For the other results of queries, whose lineage omits the input of a broadcast or a subquery.
-   */
-  private static final Map<RDD<?>, List<EarlierRead>> POSSIBLE_READS =
-      new MapMaker().weakKeys().makeMap();
+  /** For a checkpointed RDD, which has no lineage. */
+  private static final ApplicationReads ALL_READS = new ApplicationReads();
+
+  /** Without adaptive execution, a lineage omits the input of a broadcast or a subquery. */
+  private static final ApplicationReads UNTRACED_READS = new ApplicationReads();
 
   private RddReads() {}
 
@@ -41,17 +44,34 @@ public final class RddReads {
           .findExecution()
           .filter(
               query -> rows.output().nonEmpty() && query.analyzed().output().equals(rows.output()))
-          .ifPresent(query -> EXACT_READS.put(rows.rdd(), findQueryReads(query)));
+          .ifPresent(
+              query ->
+                  recordReads(
+                      rows.rdd(),
+                      findPlanReads(query.optimizedPlan(), query instanceof IncrementalExecution)));
     }
     return BoxedUnit.UNIT;
   }
 
-  private static Set<EarlierRead> findQueryReads(QueryExecution query) {
-    PlanInputs inputs = new PlanInputs(query.optimizedPlan());
+  static void recordReads(RDD<?> rdd, Set<EarlierRead> reads) {
+    EXACT_READS.put(rdd, reads);
+  }
+
+  /** Records the reads of a query for the RDDs whose lineage may not lead to them. */
+  static void recordPlannedReads(
+      SparkContext context, Set<EarlierRead> reads, boolean hasCompleteLineage) {
+    for (EarlierRead read : reads) {
+      ALL_READS.recordScan(context, read.getScan());
+      if (!hasCompleteLineage) {
+        UNTRACED_READS.recordScan(context, read.getScan());
+      }
+    }
+  }
+
+  static Set<EarlierRead> findPlanReads(LogicalPlan optimizedPlan, boolean isMicroBatch) {
+    PlanInputs inputs = new PlanInputs(optimizedPlan);
     Set<EarlierRead> reads = findReads(inputs.getRdds());
-    inputs
-        .getScans()
-        .forEach(scan -> reads.add(new EarlierRead(scan, query instanceof IncrementalExecution)));
+    inputs.getScans().forEach(scan -> reads.add(new EarlierRead(scan, isMicroBatch)));
     return reads;
   }
 
@@ -62,8 +82,10 @@ public final class RddReads {
       Set<EarlierRead> exactReads = EXACT_READS.get(rdd);
       if (exactReads != null) {
         reads.addAll(exactReads);
-      } else if (rdd instanceof SQLExecutionRDD || rdd.isCheckpointed()) {
-        reads.addAll(POSSIBLE_READS.computeIfAbsent(rdd, SessionReads::listReadsBefore));
+      } else if (rdd.isCheckpointed()) {
+        reads.addAll(ALL_READS.listReadsBefore(rdd));
+      } else if (rdd instanceof SQLExecutionRDD) {
+        reads.addAll(UNTRACED_READS.listReadsBefore(rdd));
       }
     }
     return reads;

@@ -135,7 +135,6 @@ public final class ReadSet {
   /** Records that the commit {@code version} changed the table and validated these reads. */
   public void recordCommit(long version) {
     rddReads.forEach(read -> read.addOwnCommit(version));
-    SessionReads.recordCommit(target, version);
     if (microBatchPlan != null) {
       microBatchPlan.setTagValue(getCommitTag(), true);
     }

@@ -1,0 +1,99 @@
+package io.tablelog.spark.read;
+
+import io.tablelog.spark.convert.Seqs;
+import java.io.Serializable;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.reflect.FieldUtils;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.execution.ColumnarRule;
+import org.apache.spark.sql.execution.LocalTableScanExec;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanExec;
+import org.apache.spark.sql.execution.adaptive.QueryStageExec;
+import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec;
+import org.apache.spark.sql.execution.datasources.v2.BatchScanExec;
+import org.apache.spark.sql.execution.exchange.BroadcastExchangeExec;
+import org.apache.spark.util.LazyTry;
+import scala.Function0;
+
+/**
+ * Makes each leaf of a physical plan record its reads on the RDD that it produces. An adaptive plan
+ * is one leaf, so its RDD also gets the reads of its broadcasts, subqueries and empty stages.
+ */
+public final class TraceScans extends ColumnarRule {
+  @Override
+  public Rule<SparkPlan> postColumnarTransitions() {
+    return new Rule<>() {
+      @Override
+      public SparkPlan apply(SparkPlan plan) {
+        boolean hasCompleteLineage = hasCompleteLineage(plan);
+        Stream.concat(
+                Stream.of(plan),
+                hasCompleteLineage ? Stream.empty() : Seqs.stream(plan.subqueriesAll()))
+            .flatMap(query -> Seqs.stream(query.collectLeaves()))
+            .filter(leaf -> !(leaf instanceof QueryStageExec))
+            .forEach(leaf -> traceLeaf(leaf, hasCompleteLineage));
+        return plan;
+      }
+    };
+  }
+
+  /** A stage of an adaptive plan has only adaptive subqueries, and a broadcast only as its root. */
+  private static boolean hasCompleteLineage(SparkPlan plan) {
+    return !plan.children().exists(child -> child.exists(BroadcastExchangeExec.class::isInstance))
+        && plan.subqueriesAll()
+            .forall(
+                subquery -> subquery.children().forall(AdaptiveSparkPlanExec.class::isInstance));
+  }
+
+  private static void traceLeaf(SparkPlan leaf, boolean hasCompleteLineage) {
+    Set<EarlierRead> reads =
+        PlanInputs.findOptimizedPlan(leaf)
+            .map(plan -> RddReads.findPlanReads(plan, /* isMicroBatch= */ false))
+            .orElse(Set.of());
+    if (reads.isEmpty()) {
+      return;
+    }
+    RddReads.recordPlannedReads(leaf.session().sparkContext(), reads, hasCompleteLineage);
+    if (leaf instanceof LocalTableScanExec count) {
+      RddReads.recordReads(count.inputRDD(), reads);
+    } else if (leaf instanceof AdaptiveSparkPlanExec
+        || leaf instanceof BatchScanExec
+        || leaf instanceof InMemoryTableScanExec) {
+      interceptResult(leaf, "executeRDD", reads);
+      interceptResult(leaf, "executeColumnarRDD", reads);
+    }
+  }
+
+  /** Spark has no link from an RDD to its plan, and a wrapping node would change every plan. */
+  private static void interceptResult(SparkPlan leaf, String fieldName, Set<EarlierRead> reads) {
+    try {
+      LazyTry<?> result = (LazyTry<?>) FieldUtils.readField(leaf, fieldName, true);
+      FieldUtils.writeField(leaf, fieldName, new LazyTry<>(new TracedResult(result, reads)), true);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("Cannot replace the field SparkPlan." + fieldName, e);
+    }
+  }
+
+  /** Spark may serialize a plan, but executes it only in the driver. */
+  private static final class TracedResult implements Function0<RDD<?>>, Serializable {
+    private static final long serialVersionUID = 1;
+
+    private final LazyTry<?> result;
+    private final transient Set<EarlierRead> reads;
+
+    TracedResult(LazyTry<?> result, Set<EarlierRead> reads) {
+      this.result = result;
+      this.reads = reads;
+    }
+
+    @Override
+    public RDD<?> apply() {
+      RDD<?> rdd = (RDD<?>) result.get();
+      RddReads.recordReads(rdd, reads);
+      return rdd;
+    }
+  }
+}
