@@ -87,3 +87,11 @@ def test_format_3_keeps_the_id_of_an_updated_row(spark):
     [before], [after] = spark.run_sql(sql.format(4)), spark.run_sql(sql.format(5))
     assert (before["version"], after["version"]) == (2, 5)
     assert before["row_id"] == after["row_id"]
+
+
+def test_server_plan_refuses_the_version_of_the_last_update(spark):
+    for query in ("SELECT {} FROM {}", "SELECT id FROM {1} WHERE {0} > 4"):
+        with pytest.raises(RuntimeError, match="plan from manifests"):
+            spark.run_sql(
+                query.format("_last_updated_sequence_number", f"planned3.default.{TABLE}")
+            )

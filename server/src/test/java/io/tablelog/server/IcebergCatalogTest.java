@@ -260,6 +260,17 @@ final class IcebergCatalogTest extends ServerFixture {
   }
 
   @Test
+  void refusesAPlanThatSelectsTheVersionOfTheLastUpdate() {
+    appendFiles("a", 1);
+
+    HttpResponse<String> response =
+        postJson("/plan", "{\"snapshot-id\": 2, \"select\": [\"_last_updated_sequence_number\"]}");
+
+    assertThat(response.statusCode()).isEqualTo(406);
+    assertThat(response.body()).contains("X-Tablelog-Accept-All-Files");
+  }
+
+  @Test
   void omitsAnUnchangedTable() {
     appendFiles("a", 1);
     String etag =

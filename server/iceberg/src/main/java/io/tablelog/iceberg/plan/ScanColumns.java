@@ -2,6 +2,7 @@ package io.tablelog.iceberg.plan;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tablelog.iceberg.export.ReaderRules;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -27,6 +28,19 @@ record ScanColumns(Schema snapshotSchema, Schema requestedSchema, boolean caseSe
         "Column '%s' was renamed or dropped after the snapshot; load the table again, or set use-snapshot-schema",
         name);
     return field;
+  }
+
+  /** Throws unless a reader can compute each of the selected {@code names} from a plan. */
+  void checkSelection(List<String> names) {
+    for (String name : names) {
+      if (!isMetadataColumn(name)) {
+        var unused = resolveName(name);
+      } else if (name.equals(MetadataColumns.LAST_UPDATED_SEQUENCE_NUMBER.name())) {
+        throw new UnsupportedPlanException(
+            "A server plan has no sequence numbers, so %s would be null. To plan from manifests, set scan-planning-mode=client, and send the header %s: true if the catalog selects server planning"
+                .formatted(name, ReaderRules.EXEMPTION_HEADER));
+      }
+    }
   }
 
   /** Omits Iceberg's metadata columns, whose values the reader computes. */

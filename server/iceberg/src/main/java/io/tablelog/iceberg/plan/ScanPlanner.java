@@ -170,7 +170,7 @@ public final class ScanPlanner {
             (scan.usesSnapshotSchema() ? layout : createLayout(engine, head)).getSchema(),
             scan.isCaseSensitive());
     // A task is a whole file, so the client applies the projection.
-    scan.findSelectedNames().ifPresent(columns::resolveIds);
+    scan.findSelectedNames().ifPresent(columns::checkSelection);
     Function<io.tablelog.core.file.DataFile, DataFile> converter = layout.createFileConverter();
     Optional<Set<Integer>> statisticsIds = scan.findStatisticsNames().map(columns::resolveIds);
     request.getStatisticsBuilder().addAllFieldIds(statisticsIds.orElse(Set.of()));
