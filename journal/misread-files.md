@@ -26,4 +26,7 @@ The log records neither a file's profile nor the release that wrote it.
 Milliseconds and list layouts are properties of a writer, so one footer for each manifest finds them in most larger imports. A rare NaN can escape the sample, so a skipped imported file selects server planning too.
 `--in-place` also sets a table property, which refuses the clients that lack server planning at any size. A `-0.0` that an earlier release wrote to a large table can still escape, unless an operator sets that property. The cost of the sample at 5 million files was not measured.
 
+On the simulator's `s3-standard` profile, the first load of 9,000 imported files took 11.6 s, against 0.7 s with 6a28fa52, in one run each. After a restart, a load that followed the deletion of 10 of 50 partitions
+took 12.3 s against 0.3 s, because each rewritten manifest read all of its files again. An export now keeps its predecessor's finding, and reads only the files that the log has added since, unless that finding is a misread file.
+
 Only clients that send Iceberg's Java `X-Client-Version` are restricted, so the refusal no longer breaks pyiceberg, which was the reason against it.

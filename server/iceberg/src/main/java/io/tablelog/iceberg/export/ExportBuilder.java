@@ -21,7 +21,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Writes the manifests and the manifest list of one version. Blocks, but not for the writes. */
 final class ExportBuilder {
@@ -37,7 +37,7 @@ final class ExportBuilder {
   private final IcebergLayout layout;
   private final StatisticsSelection statistics;
   private final SegmentWriter recentWriter;
-  private final SegmentRewriter rewriter;
+  private final ManifestEncoder encoder;
 
   /** Prepares an export of {@code version}, which keeps the older snapshots of {@code history}. */
   ExportBuilder(ExportedTable table, long version, SnapshotHistory history, ExportFiles output) {
@@ -48,13 +48,9 @@ final class ExportBuilder {
     this.layout = table.createLayout(header.getDefinition());
     this.statistics = selectStatistics(layout.getDefinition(), header.getFileCount());
     ExportResources resources = table.resources();
-    ManifestEncoder encoder = new ManifestEncoder(layout, version, output);
+    this.encoder = new ManifestEncoder(layout, version, output);
     this.recentWriter =
         new SegmentWriter(encoder, resources.vectors(), this::findRecentMisreadFile, Runnable::run);
-    SegmentWriter writer =
-        new SegmentWriter(
-            encoder, resources.vectors(), this::findMisreadFile, resources.threads().encoders());
-    this.rewriter = new SegmentRewriter(table, header, statistics, writer);
   }
 
   /**
@@ -70,12 +66,19 @@ final class ExportBuilder {
 
   /** Writes every manifest. */
   Export exportAll() {
-    return finishExport(rewriter.writeAll(), List.of(), ExportSegment.getDefaultInstance());
+    return finishExport(
+        createRewriter(this::findMisreadFile).writeAll(),
+        List.of(),
+        ExportSegment.getDefaultInstance());
   }
 
   /** Writes every manifest of a table whose later snapshots must allow changelogs. */
   Export exportStandalone() {
-    return finishExport(rewriter.writeAll(), List.of(), ExportSegment.getDefaultInstance(), false);
+    return finishExport(
+        createRewriter(this::findMisreadFile).writeAll(),
+        List.of(),
+        ExportSegment.getDefaultInstance(),
+        false);
   }
 
   /**
@@ -90,15 +93,18 @@ final class ExportBuilder {
     long throughVersion = Math.max(other.getVersion(), header.getVersion());
     List<Entry> entries = table.readEntries(afterVersion, throughVersion);
     BitSet changedIndexes = new BitSet();
+    SegmentRewriter rewriter;
     if (ExportedTable.isReplayable(entries, throughVersion - afterVersion)) {
-      Consumer<DataFile> markSegment = file -> changedIndexes.set(other.findSegment(file));
-      other.recentFiles().forEach(markSegment);
+      Set<DataFile> changedFiles = new TreeSet<>(other.recentFiles());
       for (Entry entry : entries) {
-        table.loadFiles(entry.getData().getRemoved()).forEach(markSegment);
-        table.loadFiles(entry.getData().getAdded()).forEach(markSegment);
+        table.loadFiles(entry.getData().getRemoved()).forEach(changedFiles::add);
+        table.loadFiles(entry.getData().getAdded()).forEach(changedFiles::add);
       }
+      changedFiles.forEach(file -> changedIndexes.set(other.findSegment(file)));
+      rewriter = createRewriter(other, changedFiles);
     } else {
       changedIndexes.set(0, other.segments().size());
+      rewriter = createRewriter(this::findMisreadFile);
     }
     List<ExportSegment> segments = rewriter.rewriteSegments(other.segments(), changedIndexes, true);
     return finishExport(segments, List.of(), ExportSegment.getDefaultInstance());
@@ -135,12 +141,28 @@ final class ExportBuilder {
           .filter(file -> !file.hasPartitionSpec(layout.getDefinition().getPartitionSpec()))
           .forEach(file -> changedIndexes.set(previous.findSegment(file)));
     }
+    SegmentRewriter rewriter = createRewriter(previous, new TreeSet<>(recentFiles));
     recentFiles.removeIf(
         file -> !changedIndexes.isEmpty() && changedIndexes.get(previous.findSegment(file)));
     List<ExportSegment> segments =
         rewriter.rewriteSegments(previous.segments(), changedIndexes, false);
     // The copy keeps the decoded entries, which the files are views of, from staying in memory.
     return finishExport(segments, FileList.of(recentFiles), previous.recentManifests());
+  }
+
+  private SegmentRewriter createRewriter(Export earlier, Set<DataFile> newFiles) {
+    EarlierSearch search =
+        new EarlierSearch(earlier.history().getCurrent().getMisreadFile(), newFiles);
+    return createRewriter(files -> search.searchFiles(files, this::findMisreadFile));
+  }
+
+  private SegmentRewriter createRewriter(Function<List<DataFile>, MisreadFile> search) {
+    ExportResources resources = table.resources();
+    return new SegmentRewriter(
+        table,
+        header,
+        statistics,
+        new SegmentWriter(encoder, resources.vectors(), search, resources.threads().encoders()));
   }
 
   private MisreadFile findMisreadFile(List<DataFile> files) {
