@@ -94,6 +94,7 @@ final class Failures {
           DEFINITION_CHANGED,
           FILE_NOT_LIVE,
           SUPERSEDED,
+          OPENING_TOO_OLD,
           PREDECESSOR_UNREAD,
           UNRECOGNIZED ->
           new CommitConflictException(refusal);

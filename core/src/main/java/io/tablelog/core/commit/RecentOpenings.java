@@ -9,6 +9,7 @@ import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.TableState;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the requests that opened leases. The state lacks those of closed leases, and all of format
@@ -17,21 +18,20 @@ import java.util.Map;
 final class RecentOpenings {
   private static final int MAX_OBJECT_COUNT = 256;
 
-  private RecentOpenings() {}
+  private final Map<Long, Long> leaseIds = new HashMap<>();
+  private long oldestTimestampMs;
+  private final boolean hasAllOpenings;
 
-  /**
-   * Returns a mutable map to each request id's newest lease in the cached end of the log, or else
-   * to an open one that no cleaner has marked. Its time grows with the open leases, so a round
-   * calls it at most once.
-   */
-  static Map<Long, Long> findLeaseIds(TableState state, LogReader log) {
-    Map<Long, Long> leaseIds = new HashMap<>();
+  /** Its time grows with the open leases, so a round calls it at most once. */
+  RecentOpenings(TableState state, LogReader log) {
+    oldestTimestampMs = state.position().timestampMs();
     long ordinal = state.getHeader().getOpenedLeaseCount();
     for (int age = 0; age < MAX_OBJECT_COUNT && ordinal > 0; age++) {
       LogFile file = log.findCached(state.getSequence() - age);
       if (file == null) {
         break;
       }
+      oldestTimestampMs = Math.min(oldestTimestampMs, file.body().getTimestampMs());
       for (LogRecord record : Lists.reverse(file.body().getRecordsList())) {
         if (record.hasOpenLease() || record.hasOpenTypedLease()) {
           long requestId =
@@ -47,6 +47,22 @@ final class RecentOpenings {
         leaseIds.putIfAbsent(lease.getHolder().getRequestId(), lease.getId());
       }
     }
-    return leaseIds;
+    hasAllOpenings = ordinal == 0;
+  }
+
+  /**
+   * Returns the newest lease of {@code requestId} in the cached end of the log, or else an open one
+   * that no cleaner has marked.
+   */
+  @Nullable Long findLeaseId(long requestId) {
+    return leaseIds.get(requestId);
+  }
+
+  void addOpening(long requestId, long leaseId) {
+    leaseIds.put(requestId, leaseId);
+  }
+
+  boolean hasAllOpeningsAfter(long timestampMs) {
+    return hasAllOpenings || oldestTimestampMs <= timestampMs;
   }
 }

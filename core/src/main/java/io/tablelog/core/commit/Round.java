@@ -71,7 +71,7 @@ final class Round {
   private final AcceptedBatches acceptedBatches = new AcceptedBatches();
   private final Map<Long, InboxReceipt> receipts = new LinkedHashMap<>();
   private final List<PendingCommit> localCommits = new ArrayList<>();
-  private final Supplier<Map<Long, Long>> leaseIdsByRequestId;
+  private final Supplier<RecentOpenings> recentOpenings;
   private int byteCount;
 
   Round(
@@ -84,7 +84,7 @@ final class Round {
     this.batches = batches;
     this.reservations = reservations;
     this.log = log;
-    leaseIdsByRequestId = LazyValues.memoizeResult(() -> RecentOpenings.findLeaseIds(state, log));
+    recentOpenings = LazyValues.memoizeResult(() -> new RecentOpenings(state, log));
     long aheadMs = state.position().timestampMs() - wallTimeMs;
     long timestampMs =
         aheadMs > 0 && aheadMs <= MAXIMUM_CLOCK_CORRECTION_MS ? wallTimeMs + aheadMs : wallTimeMs;
@@ -373,7 +373,7 @@ final class Round {
       addRecord(LogRecord.newBuilder().setUpgradeFormat(upgrade).build());
     }
     if (requested.hasOpenLease()) {
-      return openLease(request.getLeaseHolder(), requested.getOpenLease());
+      return openLease(request, requested.getOpenLease());
     }
 
     Decision answer = null;
@@ -384,9 +384,10 @@ final class Round {
     return requireNonNull(answer);
   }
 
-  private Decision openLease(LeaseHolder holder, OpenLease requested) {
+  private Decision openLease(CommitRequest request, OpenLease requested) {
+    LeaseHolder holder = request.getLeaseHolder();
     Long earlierId =
-        holder.getRequestId() == 0 ? null : leaseIdsByRequestId.get().get(holder.getRequestId());
+        holder.getRequestId() == 0 ? null : recentOpenings.get().findLeaseId(holder.getRequestId());
     if (earlierId != null) {
       Lease earlier = transition.findLease(earlierId);
       if (earlier == null) {
@@ -400,6 +401,14 @@ final class Round {
         return new Decision.AcceptedControlRecord(earlierId);
       }
     }
+    if (request.hasFirstSentTimestampMs()
+        && !recentOpenings.get().hasAllOpeningsAfter(request.getFirstSentTimestampMs())) {
+      return Decision.refuseCommit(
+          Refusals.createRefusal(
+              Refusal.Reason.OPENING_TOO_OLD,
+              "Another copy of the request may have opened a lease since firstSentTimestampMs=%d",
+              request.getFirstSentTimestampMs()));
+    }
 
     OpenLease logged =
         transition.getHeader().hasFormat()
@@ -407,7 +416,7 @@ final class Round {
             : requested.toBuilder().setRequestId(holder.getRequestId()).build();
     addRecord(LeaseHolders.createOpenRecord(logged, holder, transition.getHeader().getFormat()));
     long leaseId = LeaseIds.getLastId(transition.getHeader());
-    leaseIdsByRequestId.get().put(holder.getRequestId(), leaseId);
+    recentOpenings.get().addOpening(holder.getRequestId(), leaseId);
     return new Decision.AcceptedControlRecord(leaseId);
   }
 

@@ -9,7 +9,6 @@ import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.message.Accepted;
 import io.tablelog.core.message.CommitRequest;
-import io.tablelog.core.message.Refusal;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.TableService;
@@ -40,19 +39,32 @@ public record LeaseTarget(
         alreadyClosed -> completedFuture(null));
   }
 
-  /** Sends a new request if the lease of this one closes before a response arrives. */
   CompletableFuture<Accepted> openLease(OpenLease lease, LeaseHolder holder) {
+    return sendOpening(
+        CommitRequest.newBuilder()
+            .setRecord(LogRecord.newBuilder().setOpenLease(lease))
+            .setLeaseHolder(holder)
+            .setFirstSentTimestampMs(scheduler.getWallTime().toEpochMilli()));
+  }
+
+  private CompletableFuture<Accepted> sendOpening(CommitRequest.Builder request) {
     return Futures.recoverFailure(
-        sendRequest(
-            CommitRequest.newBuilder()
-                .setRecord(LogRecord.newBuilder().setOpenLease(lease))
-                .setLeaseHolder(holder)),
+        sendRequest(request),
         RefusalException.class,
         refused ->
-            refused.getRefusal().getReason() == Refusal.Reason.LEASE_CLOSED
-                ? openLease(
-                    lease, holder.toBuilder().setRequestId(scheduler.nextRandomLong()).build())
-                : CompletableFuture.failedFuture(refused));
+            switch (refused.getRefusal().getReason()) {
+              // The request's lease closed before a response arrived.
+              case LEASE_CLOSED ->
+                  openLease(
+                      request.getRecord().getOpenLease(),
+                      request.getLeaseHolder().toBuilder()
+                          .setRequestId(scheduler.nextRandomLong())
+                          .build());
+              // The id stays, because another copy may land. With a slow clock, a new timestamp
+              // would be refused again.
+              case OPENING_TOO_OLD -> sendOpening(request.clearFirstSentTimestampMs());
+              default -> CompletableFuture.failedFuture(refused);
+            });
   }
 
   CompletableFuture<Accepted> commitRecord(LogRecord.Builder record) {
