@@ -13,6 +13,7 @@ import java.util.Set;
 final class FormatModel {
   private final EventLoop loop;
   private final Set<String> readerFeatures = new HashSet<>();
+  private final Set<String> writerFeatures = new HashSet<>();
 
   /** The last version that was committed in format version 1. */
   private long lastOldVersion = Long.MAX_VALUE;
@@ -35,10 +36,16 @@ final class FormatModel {
         addedFeatures.isEmpty() || (isUpgraded() && readerFeatures.addAll(addedFeatures)),
         "a feature was added twice, or before the upgrade",
         addedFeatures);
+    List<String> addedWriterFeatures = record.getUpgradeFormat().getWriterFeaturesList();
+    loop.checkInvariant(
+        addedWriterFeatures.isEmpty()
+            || (isUpgraded() && writerFeatures.addAll(addedWriterFeatures)),
+        "a writer feature was added twice, or before the upgrade",
+        addedWriterFeatures);
     loop.checkInvariant(
         record.getEntry().getMembersCount() == 0 || readerFeatures.contains("batch-groups"),
         "a group precedes its feature");
-    if (record.hasUpgradeFormat() && addedFeatures.isEmpty()) {
+    if (record.hasUpgradeFormat() && addedFeatures.isEmpty() && addedWriterFeatures.isEmpty()) {
       loop.checkInvariant(!isUpgraded(), "the table was upgraded twice", headVersion);
       lastOldVersion = headVersion;
     }
