@@ -10,7 +10,6 @@ import io.tablelog.client.Table;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
-import io.tablelog.testing.KnownBugs;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,11 +60,7 @@ class ManyCatalogsTest {
   @Test
   void boundsTheLogTailsOfAllCatalogsOfAProcess() throws Exception {
     assertThat(runWriter(1)).isZero();
-
-    int exitCode = runWriter(TABLE_COUNT);
-
-    assertThat(exitCode).isIn(0, OUT_OF_MEMORY_EXIT_CODE);
-    KnownBugs.expectFailure("log-many-catalogs-exhaust-heap", () -> assertThat(exitCode).isZero());
+    assertThat(runWriter(TABLE_COUNT)).isZero();
   }
 
   private int runWriter(int catalogCount) throws Exception {

@@ -21,6 +21,7 @@ import io.tablelog.core.routing.ServerRouter;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.HedgingObjectStore;
 import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.service.Caller;
@@ -50,6 +51,7 @@ import java.util.function.Supplier;
  */
 public final class AsyncCatalog {
   private static final long PART_CACHE_BYTE_COUNT = 32 << 20;
+  private static final PartCache PROCESS_PARTS = new PartCache(PART_CACHE_BYTE_COUNT);
   private static final int LIST_CONCURRENCY = 32;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -59,7 +61,8 @@ public final class AsyncCatalog {
   private final ClientSettings settings;
   private final LeaseManager leases;
   private final PartCache partCache;
-  private final PlanCache plans = new PlanCache();
+  private final String cacheScope;
+  private final PlanCache plans;
 
   /** By table name, the highest version that a handle has seen, for as long as one is reachable. */
   private final ConcurrentMap<String, AtomicLong> highestVersions =
@@ -74,7 +77,14 @@ public final class AsyncCatalog {
   /** Creates a catalog whose requests pass through {@code router}. */
   AsyncCatalog(
       Scheduler scheduler, ObjectStore warehouse, ServerRouter router, ClientSettings settings) {
-    this(scheduler, warehouse, router, settings, new PartCache(PART_CACHE_BYTE_COUNT));
+    this(
+        scheduler,
+        warehouse,
+        router,
+        settings,
+        scheduler instanceof SystemScheduler
+            ? PROCESS_PARTS
+            : new PartCache(PART_CACHE_BYTE_COUNT));
   }
 
   /** Creates a catalog whose staged file lists use {@code partCache} and its part size. */
@@ -85,6 +95,8 @@ public final class AsyncCatalog {
       ClientSettings settings,
       PartCache partCache) {
     this.partCache = partCache;
+    this.cacheScope = partCache.createScope();
+    this.plans = new PlanCache(scheduler);
     this.scheduler = scheduler;
     this.warehouse = new HedgingObjectStore(warehouse, scheduler);
     this.router = router;
@@ -243,6 +255,8 @@ public final class AsyncCatalog {
 
   /** Releases all leases except durable ones. The future never fails. */
   public CompletableFuture<Void> close() {
+    plans.evictPlans();
+    partCache.evictScope(cacheScope);
     return leases.close();
   }
 
@@ -419,7 +433,10 @@ public final class AsyncCatalog {
       TableDefinition definition) {
     PartStore parts =
         new PartStore(
-            new PrefixedObjectStore(warehouse, target.table()), partCache, target.scheduler());
+            new PrefixedObjectStore(warehouse, target.table()),
+            partCache,
+            cacheScope,
+            target.scheduler());
     return new TableSession(
         target,
         service,

@@ -3,16 +3,20 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Suppliers;
+import io.tablelog.core.engine.EngineMemory;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.TableRequest;
 import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The engines that this process runs itself. A client of servers rarely needs them. */
@@ -21,6 +25,12 @@ final class LocalEngines implements TableService {
 
   /** A checkpoint loads much of the index, so a client leaves it to servers that return soon. */
   private static final int FALLBACK_CHECKPOINT_FACTOR = 4;
+
+  private static final Supplier<EngineMemory> PROCESS_MEMORY =
+      Suppliers.memoize(
+          () ->
+              new EngineMemory(
+                  SystemScheduler.getInstance(), EngineSettings.createDefault().cacheByteCount()));
 
   private final ObjectStore warehouse;
   private final EngineSettings settings;
@@ -46,7 +56,11 @@ final class LocalEngines implements TableService {
   synchronized EnginePool getPool() {
     checkState(!closed, "The catalog is closed");
     if (pool == null) {
-      pool = new EnginePool(warehouse, scheduler, settings);
+      // The limits compare the times of one clock, and a test's scheduler may stop at any time.
+      pool =
+          scheduler instanceof SystemScheduler
+              ? new EnginePool(warehouse, scheduler, settings, PROCESS_MEMORY.get())
+              : new EnginePool(warehouse, scheduler, settings);
     }
     return pool;
   }

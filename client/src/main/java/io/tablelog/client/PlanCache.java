@@ -14,6 +14,8 @@ import io.tablelog.core.message.PlanDelta;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.LazyValues;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.runtime.SystemScheduler;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -32,9 +34,11 @@ final class PlanCache {
   private static final int BYTES_PER_ENTRY = 400;
 
   /** Holds encodings, because messages compute their hashes by reflection. */
-  private record Key(String table, ByteString predicate, Optional<ByteString> statistics) {
-    static Key fromRequest(ReadRequest request) {
+  private record Key(
+      Object scope, String table, ByteString predicate, Optional<ByteString> statistics) {
+    static Key fromRequest(Object scope, ReadRequest request) {
       return new Key(
+          scope,
           request.getTable(),
           request.getPredicate().toByteString(),
           request.hasStatistics()
@@ -45,20 +49,33 @@ final class PlanCache {
 
   private record CachedPlan(PlanBase base, ScanResult files) {}
 
-  private final Cache<Key, CachedPlan> plans;
+  private static final long DEFAULT_BYTE_COUNT =
+      Math.min(MAX_BYTE_COUNT, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CACHED_BYTE);
+  private static final Cache<Key, CachedPlan> PROCESS_PLANS = createCache(DEFAULT_BYTE_COUNT);
 
-  PlanCache() {
-    this(Math.min(MAX_BYTE_COUNT, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CACHED_BYTE));
+  private final Cache<Key, CachedPlan> plans;
+  private final Object scope = new Object();
+
+  /** The catalogs of a real process share one limit. A simulated one must not depend on others. */
+  PlanCache(Scheduler scheduler) {
+    plans = scheduler instanceof SystemScheduler ? PROCESS_PLANS : createCache(DEFAULT_BYTE_COUNT);
   }
 
   PlanCache(long maxByteCount) {
+    plans = createCache(maxByteCount);
+  }
+
+  private static Cache<Key, CachedPlan> createCache(long maxByteCount) {
     // With several segments, the largest plan would be a fraction of the limit.
-    plans =
-        CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumWeight(maxByteCount)
-            .weigher(PlanCache::estimateByteCount)
-            .build();
+    return CacheBuilder.newBuilder()
+        .concurrencyLevel(1)
+        .maximumWeight(maxByteCount)
+        .weigher(PlanCache::estimateByteCount)
+        .build();
+  }
+
+  void evictPlans() {
+    plans.asMap().keySet().removeIf(key -> key.scope().equals(scope));
   }
 
   /**
@@ -70,7 +87,7 @@ final class PlanCache {
     if (!request.hasPredicate() || !request.getResumeToken().isEmpty()) {
       return sendRead.apply(request).thenApply(response -> createPage(request, response, null));
     }
-    CachedPlan cached = plans.getIfPresent(Key.fromRequest(request));
+    CachedPlan cached = plans.getIfPresent(Key.fromRequest(scope, request));
     return sendRead
         .apply(cached == null ? request : request.toBuilder().setBase(cached.base()).build())
         .thenApply(
@@ -95,7 +112,7 @@ final class PlanCache {
               .setFileDigest(response.getFileDigest())
               .setFileCount(files.size())
               .build();
-      plans.put(Key.fromRequest(first.request()), new CachedPlan(base, files));
+      plans.put(Key.fromRequest(scope, first.request()), new CachedPlan(base, files));
     }
   }
 

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EnginePool implements TableService {
   private final HedgingObjectStore store;
+  private final EngineMemory memory;
   private final EngineResources resources;
   private final Map<String, TableEngine> engines = new ConcurrentSkipListMap<>();
   private Scheduler.@Nullable Cancellable evictionTimer;
@@ -43,13 +44,19 @@ public final class EnginePool implements TableService {
       EngineSettings settings,
       int partByteCount,
       long maxStateByteCount) {
+    this(
+        warehouse,
+        scheduler,
+        settings,
+        new EngineMemory(scheduler, settings.cacheByteCount(), partByteCount, maxStateByteCount));
+  }
+
+  /** Creates a pool that uses {@code memory} instead of the cache size in {@code settings}. */
+  public EnginePool(
+      ObjectStore warehouse, Scheduler scheduler, EngineSettings settings, EngineMemory memory) {
     this.store = HedgingObjectStore.createUnordered(warehouse, scheduler);
-    this.resources =
-        EngineResources.createResources(
-            settings,
-            scheduler,
-            partByteCount,
-            new StateMemory(maxStateByteCount, scheduler, engines));
+    this.memory = memory;
+    this.resources = EngineResources.createResources(settings, scheduler, memory);
   }
 
   /** Returns the engine of {@code table}, which need not exist. Does no I/O. */
@@ -81,7 +88,9 @@ public final class EnginePool implements TableService {
     List<CompletableFuture<Void>> checkpoints =
         engines.values().stream().map(TableEngine::shutDown).toList();
     engines.clear();
-    return Futures.collectResults(checkpoints).thenRun(() -> {});
+    memory.states.removePool(engines);
+    return Futures.collectResults(checkpoints)
+        .thenRun(() -> memory.evictScope(resources.cacheScope()));
   }
 
   @Override
@@ -91,6 +100,7 @@ public final class EnginePool implements TableService {
 
   private synchronized TableEngine addEngine(String table) {
     if (evictionTimer == null) {
+      memory.states.addPool(engines);
       scheduleEviction();
     }
     return engines.computeIfAbsent(
@@ -113,7 +123,9 @@ public final class EnginePool implements TableService {
   private synchronized void evictIdleEngines() {
     engines.values().removeIf(engine -> engine.isIdleFor(resources.settings().idleTimeout()));
     evictionTimer = null;
-    if (!engines.isEmpty()) {
+    if (engines.isEmpty()) {
+      memory.states.removePool(engines);
+    } else {
       scheduleEviction();
     }
   }

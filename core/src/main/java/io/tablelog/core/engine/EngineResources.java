@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 record EngineResources(
     EngineSettings settings,
     Scheduler scheduler,
+    String cacheScope,
     PartCache partCache,
     LogCache logCache,
     StoreProbe storeProbe,
@@ -18,21 +19,18 @@ record EngineResources(
     PlanQueue scanQueue,
     StateMemory stateMemory,
     Supplier<Long> instanceId) {
-  /** Enough for the entries that land during a 40-minute merge at 300 commits/s. */
-  private static final long MAXIMUM_LOG_CACHE_BYTE_COUNT = 1L << 30;
-
   static EngineResources createResources(
-      EngineSettings settings, Scheduler scheduler, int partByteCount, StateMemory stateMemory) {
-    long logByteCount = Math.min(settings.cacheByteCount() / 8, MAXIMUM_LOG_CACHE_BYTE_COUNT);
+      EngineSettings settings, Scheduler scheduler, EngineMemory memory) {
     return new EngineResources(
         settings,
         scheduler,
-        new PartCache(settings.cacheByteCount() - logByteCount, partByteCount),
-        new LogCache(logByteCount),
+        memory.partCache.createScope(),
+        memory.partCache,
+        memory.logCache,
         new StoreProbe(),
         PlanQueue.createForReads(scheduler),
         PlanQueue.createForScans(scheduler),
-        stateMemory,
+        memory.states,
         Suppliers.memoize(scheduler::nextRandomLong));
   }
 }

@@ -15,13 +15,15 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
- * Bounds the heap that the engines of one pool use for log tails and recent versions, which the
- * shared caches cannot evict. Thread-safe.
+ * Bounds the heap that the engines of one {@link EngineMemory} use for log tails and recent
+ * versions, which the shared caches cannot evict. Thread-safe.
  */
 final class StateMemory {
   static final long DEFAULT_MAX_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 5;
@@ -47,7 +49,7 @@ final class StateMemory {
 
   private final long maxByteCount;
   private final Scheduler scheduler;
-  private final Map<String, TableEngine> engines;
+  private final List<Map<String, TableEngine>> pools = new CopyOnWriteArrayList<>();
   private final LoadLimiter loads;
   private final LoadLimiter checkpoints;
   private final OldStateMemory oldStates;
@@ -55,14 +57,22 @@ final class StateMemory {
   private volatile boolean mayExceedLimit;
   private CompletableFuture<Void> checkpoint = completedFuture(null);
 
-  /** {@code engines} is the pool's concurrent map, from which this object removes engines. */
-  StateMemory(long maxByteCount, Scheduler scheduler, Map<String, TableEngine> engines) {
+  StateMemory(long maxByteCount, Scheduler scheduler) {
     this.maxByteCount = maxByteCount;
     this.scheduler = scheduler;
-    this.engines = engines;
     this.loads = new LoadLimiter(maxByteCount);
     this.checkpoints = new LoadLimiter(maxByteCount / 4);
     this.oldStates = new OldStateMemory(maxByteCount / 2);
+  }
+
+  /** {@code engines} is a pool's concurrent map, from which this object removes engines. */
+  void addPool(Map<String, TableEngine> engines) {
+    pools.add(engines);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The empty maps of different pools are equal.
+  void removePool(Map<String, TableEngine> engines) {
+    pools.removeIf(candidate -> candidate == engines);
   }
 
   /**
@@ -160,7 +170,7 @@ final class StateMemory {
    */
   private boolean exceedsLimit(Predicate<TableEngine> filter) {
     LongSummaryStatistics byteCounts =
-        engines.values().stream()
+        streamEngines()
             .filter(filter)
             .mapToLong(TableEngine::estimateStateBytes)
             .summaryStatistics();
@@ -171,7 +181,7 @@ final class StateMemory {
   private CompletableFuture<Boolean> freeMemory() {
     CompletableFuture<Void> work =
         CompletableFuture.allOf(
-            engines.values().stream()
+            streamEngines()
                 .filter(engine -> engine.estimateStateBytes() > 0)
                 .map(StateMemory::awaitCurrentWork)
                 .toArray(CompletableFuture<?>[]::new));
@@ -196,7 +206,7 @@ final class StateMemory {
   /** Frees the least recently used tables first, and their recent versions before any head. */
   private synchronized void enforceLimit() {
     long excessByteCount =
-        engines.values().stream().mapToLong(TableEngine::estimateStateBytes).sum() - maxByteCount;
+        streamEngines().mapToLong(TableEngine::estimateStateBytes).sum() - maxByteCount;
     mayExceedLimit = excessByteCount > 0;
     if (excessByteCount <= 0) {
       return;
@@ -205,7 +215,7 @@ final class StateMemory {
     // The most recently used table stays whole, even if it exceeds the limit alone.
     List<TableEngine> candidates =
         Lists.reverse(
-            engines.values().stream()
+            streamEngines()
                 .map(engine -> new Usage(engine, nowNanos - engine.getLastUseNanos()))
                 .filter(usage -> usage.engine().estimateStateBytes() > 0)
                 .sorted(Comparator.comparingLong(Usage::idleNanos))
@@ -237,6 +247,10 @@ final class StateMemory {
         return false;
       }
     }
-    return engines.remove(engine.getName(), engine);
+    return pools.stream().anyMatch(engines -> engines.remove(engine.getName(), engine));
+  }
+
+  private Stream<TableEngine> streamEngines() {
+    return pools.stream().flatMap(engines -> engines.values().stream());
   }
 }

@@ -93,8 +93,8 @@ public final class TableEngine implements TableBackend {
     this.resources = resources;
     EngineSettings settings = resources.settings();
     scheduler = resources.scheduler();
-    parts = new PartStore(store, resources.partCache(), scheduler);
-    log = new LogReader(name, store, resources.logCache());
+    parts = new PartStore(store, resources.partCache(), resources.cacheScope(), scheduler);
+    log = new LogReader(resources.cacheScope() + name, store, resources.logCache());
     writer = new LogWriter(store, log, resources.storeProbe(), scheduler);
     loader = new StateLoader(log, parts);
     follower = new LogFollower(store, log, loader);

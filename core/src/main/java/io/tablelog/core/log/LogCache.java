@@ -25,6 +25,11 @@ public final class LogCache {
             .build();
   }
 
+  /** Frees the objects of each {@link LogReader} whose table starts with {@code cacheScope}. */
+  public void evictScope(String cacheScope) {
+    files.asMap().keySet().removeIf(key -> key.table().startsWith(cacheScope));
+  }
+
   @Nullable LogFile findFile(String table, long sequence) {
     return files.getIfPresent(new Key(table, sequence, false));
   }

@@ -26,7 +26,7 @@ public final class PartCache {
   private static final long MAX_LOADING_BYTE_COUNT = 176 << 20;
 
   /** {@code variant} distinguishes the values that are derived from one part. */
-  record Key(String tableLocation, String partKey, long checksum, PartStore.Variant<?> variant) {}
+  record Key(String scopedLocation, String partKey, long checksum, PartStore.Variant<?> variant) {}
 
   private final long maxByteCount;
   private final int partByteCount;
@@ -35,6 +35,7 @@ public final class PartCache {
   private final EvictionQueue partQueue = new EvictionQueue();
   private final Map<Key, CompletableFuture<Cacheable>> pendingLoads = new ConcurrentHashMap<>();
   private final LoadLimiter limiter;
+  private long scopeCount;
 
   /** Creates a cache that retains at most {@code maxByteCount} bytes. */
   public PartCache(long maxByteCount) {
@@ -107,6 +108,16 @@ public final class PartCache {
     entries.put(key, entry);
     getQueue(key).addEntry(key, entry);
     return entry;
+  }
+
+  /** Returns a new prefix that separates one user's keys from those of the others. */
+  public synchronized String createScope() {
+    return ++scopeCount + ":";
+  }
+
+  /** Frees the values of each {@link PartStore} with {@code cacheScope}. */
+  public void evictScope(String cacheScope) {
+    evictIf((key, entry) -> key.scopedLocation().startsWith(cacheScope));
   }
 
   void evictIf(BiPredicate<Key, CacheEntry<?>> condition) {

@@ -45,15 +45,23 @@ public final class PartStore {
   private final ObjectStore objectStore;
   private final PartCache cache;
   private final Scheduler scheduler;
-  private final String tableLocation;
+  private final String cacheScope;
+  private final String scopedLocation;
   private final SpillFile spillFile = new SpillFile();
 
   /** Creates a reader of {@code tableStore}, whose keys are relative to the table root. */
   public PartStore(ObjectStore tableStore, PartCache cache, Scheduler scheduler) {
+    this(tableStore, cache, "", scheduler);
+  }
+
+  /** Creates a reader that shares cached values only with those of the same {@code cacheScope}. */
+  public PartStore(
+      ObjectStore tableStore, PartCache cache, String cacheScope, Scheduler scheduler) {
     this.objectStore = tableStore;
     this.cache = cache;
     this.scheduler = scheduler;
-    this.tableLocation = tableStore.getLocation("");
+    this.cacheScope = cacheScope;
+    this.scopedLocation = cacheScope + tableStore.getLocation("");
   }
 
   /**
@@ -61,7 +69,7 @@ public final class PartStore {
    * that way, and they take disk space until it is unreachable.
    */
   public PartStore createSpillStore() {
-    return new PartStore(objectStore, cache, scheduler);
+    return new PartStore(objectStore, cache, cacheScope, scheduler);
   }
 
   /** Returns whether {@code key} names a part in a temporary file of this process. */
@@ -183,7 +191,7 @@ public final class PartStore {
 
   /** Caches a value that no part holds, so that only the returned entry can find it. */
   public <T extends Cacheable> CacheEntry<T> putUnstored(String key, T value) {
-    return cache.putValue(new PartCache.Key(tableLocation, key, 0, UNSTORED), value);
+    return cache.putValue(new PartCache.Key(scopedLocation, key, 0, UNSTORED), value);
   }
 
   /** Frees a cached value, if there is one. */
@@ -199,7 +207,7 @@ public final class PartStore {
   public void evictUnreferenced(Set<String> referencedKeys) {
     cache.evictIf(
         (key, entry) ->
-            key.tableLocation().equals(tableLocation)
+            key.scopedLocation().equals(scopedLocation)
                 && !referencedKeys.contains(key.partKey())
                 && entry.markUnreferenced());
   }
@@ -242,7 +250,7 @@ public final class PartStore {
       byte[] edit = part.getEdit().toByteArray();
       checksum += computeChecksum(edit, 0, edit.length);
     }
-    return new PartCache.Key(tableLocation, part.getKey(), checksum, variant);
+    return new PartCache.Key(scopedLocation, part.getKey(), checksum, variant);
   }
 
   private static PartSection coverPart(PartReference part) {

@@ -51,7 +51,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -151,7 +150,7 @@ class StateMemoryTest {
 
   @Test
   void loadsOnlyAsManyTablesAtOnceAsFit() {
-    StateMemory memory = new StateMemory(40 << 20, scheduler, Map.of());
+    StateMemory memory = new StateMemory(40 << 20, scheduler);
     List<CompletableFuture<Void>> startedLoads = new ArrayList<>();
     for (int index = 0; index < 4; index++) {
       var unused =
