@@ -22,8 +22,10 @@ enum Release {
   /** This checkout. */
   NEW;
 
+  /** Test processes run concurrently, so each extracts its own copy. */
   private Path getDirectory() {
-    return Path.of("target/releases", name()).toAbsolutePath();
+    return Path.of("target/releases", "process-" + ProcessHandle.current().pid(), name())
+        .toAbsolutePath();
   }
 
   void extractArchive(String property) throws IOException, InterruptedException {
