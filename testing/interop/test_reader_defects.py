@@ -67,6 +67,13 @@ def test_negative_zero_equals_zero(warehouse, spark):
     assert len(spark.run_sql("SELECT x FROM manifests.default.zeros WHERE x = 0")) == 500
 
 
+@mark_known_bug("iceberg-pyiceberg-not-like-misses-truncated-partition")
+def test_negated_prefix_longer_than_the_truncation(warehouse):
+    rows = {"id": [1, 2], "code": ["ab", "ac"]}
+    create_table(warehouse, "codes", "id bigint, code string", "truncate(1, code)", rows)
+    assert scan_ids(warehouse, "codes", "code not like 'ab%'") == [2]
+
+
 @mark_known_bug("iceberg-pyiceberg-in-misses-negative-zero")
 def test_negative_zero_is_in_a_list_with_zero(warehouse):
     create_table(warehouse, "listed_zeros", "id bigint, x double", None, {"id": [1], "x": [-0.0]})

@@ -195,7 +195,7 @@ class TablelogTable
     if (!session.equals(resolvingSession)) {
       TablelogFormat.checkTargetPath(info.options().get("path"), name, session);
     }
-    return new TablelogWriteBuilder(version, info);
+    return new TablelogWriteBuilder(version, info, /* hasCatalog= */ resolvingSession == null);
   }
 
   @Override

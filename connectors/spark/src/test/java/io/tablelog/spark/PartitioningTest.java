@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partition transforms and changes of the partitioning. */
 class PartitioningTest extends SparkFixture {
@@ -72,6 +74,17 @@ class PartitioningTest extends SparkFixture {
   }
 
   @Test
+  void overwritesPartitionsBesideARowThatTheNewSpecificationRefuses() {
+    runSql(
+        "CREATE TABLE t (id INT, x INT)",
+        "INSERT INTO t SELECT /*+ COALESCE(1) */ * FROM VALUES (1, -2147483648), (2, -1), (3, NULL), (4, 0)",
+        "CALL system.set_partitioning('t', 'truncate(1000, x)')",
+        "SET spark.sql.sources.partitionOverwriteMode=dynamic",
+        "INSERT OVERWRITE t VALUES (5, -1000), (6, NULL)");
+    assertThat(queryRows("SELECT id FROM t")).containsExactlyInAnyOrder("1", "4", "5", "6");
+  }
+
+  @Test
   void readsAnImportedPartitionColumnAfterAChange() {
     String location = directory.resolve("input").toString();
     spark.sql("SELECT 1 id, 'a' p").write().partitionBy("p").parquet(location);
@@ -108,6 +121,30 @@ class PartitioningTest extends SparkFixture {
       query.stop();
     }
     assertThat(queryRows("TABLE t")).containsExactlyInAnyOrder("1,a", "2,b", "3,a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shufflesAStreamIntoATableWithATransform(boolean callsToTable) throws Exception {
+    runSql(
+        "CREATE TABLE source AS SELECT id, 'a' p FROM range(0, 40, 1, 2)",
+        "CREATE TABLE t (id BIGINT, p STRING) PARTITIONED BY (p, bucket(2, id))");
+    var writer =
+        spark
+            .readStream()
+            .table("source")
+            .writeStream()
+            .format("tablelog")
+            .option("shuffle", true)
+            .option("checkpointLocation", directory.resolve("checkpoint").toString());
+    var query = callsToTable ? writer.toTable("t") : writer.start("t");
+    try {
+      query.processAllAvailable();
+    } finally {
+      query.stop();
+    }
+    assertThat(queryRows("SELECT count(DISTINCT id) FROM t")).containsExactly("40");
+    assertThat(listPartitions("t")).hasSize(2);
   }
 
   private List<String> listPartitions(String table) {

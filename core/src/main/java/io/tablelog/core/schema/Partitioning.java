@@ -46,11 +46,6 @@ public record Partitioning(List<PartitionSpec> specs, int currentSpecId) impleme
     return specs.size() > 1;
   }
 
-  /** Returns whether the partition of every file holds the value of the column {@code fieldId}. */
-  public boolean isIdentityInAllSpecs(int fieldId) {
-    return specs.stream().allMatch(spec -> spec.hasIdentityField(fieldId));
-  }
-
   /** Returns whether the partition of some file may depend on the column {@code fieldId}. */
   public boolean isSourceInAnySpec(int fieldId) {
     return listFields().stream().anyMatch(field -> field.sourceId() == fieldId);

@@ -100,6 +100,16 @@ class AppendTest extends WarehouseTest {
   }
 
   @Test
+  void refusesFileWhoseFormerPartitionValueIsOnlyInItsPath() throws Exception {
+    Table table = createTable("id int, tag string", "tag");
+    table.alterTable(SchemaChange.setPartitioning("bucket(2, id)"));
+    Path file = copyToDirectory(writeFile("rows.csv", "id\n1\n"), "tag=sale");
+
+    assertThatThrownBy(() -> appendFile(table, file))
+        .hasMessageContaining("lacks the partition column 'tag'");
+  }
+
+  @Test
   void mergesFileWhosePartitionValueIsOnlyInItsPathUnlessItInserts() throws Exception {
     Table table = createTable("id int, tag string, note string", "tag");
     Path file = copyToDirectory(writeFile("rows.csv", "id,note\n1,new\n"), "tag=sale");

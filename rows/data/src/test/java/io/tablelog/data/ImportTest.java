@@ -412,6 +412,19 @@ class ImportTest extends WarehouseTest {
   }
 
   @Test
+  void detectsRerunWithTimeZoneAfterPartitioningChange() throws Exception {
+    writeParquet("lake/z=1970-01-01 03%3A00%3A00/0.parquet", "SELECT 1 AS id");
+    Table table = createTable("id int, z timestamp", "z");
+    engine.importFiles(table, getLocation(), ZoneOffset.ofHours(2)).commitWithoutBatchId();
+    table.alterTable(SchemaChange.setPartitioning("day(z)"));
+    long version = table.getSnapshot().getVersion();
+
+    engine.importFiles(table, getLocation(), ZoneOffset.ofHours(2)).commitWithoutBatchId();
+
+    assertThat(table.getSnapshot().getVersion()).isEqualTo(version);
+  }
+
+  @Test
   void readsFileWithBackslashAndWildcardInName() throws Exception {
     writeParquet("lake/a\\b[1].parquet", "SELECT unnest([1, 3]) AS id");
     writeParquet("lake/a/b[1].parquet", "SELECT 2 AS id");

@@ -139,6 +139,31 @@ class TableRepairTest extends WarehouseTest {
   }
 
   @Test
+  void restoresPartitionsAcrossPartitioningChanges() {
+    appendFiles(0, 1, 20);
+    table.alterTable(SchemaChange.addColumn("note", PrimitiveType.STRING));
+    for (String terms :
+        List.of("bucket(16, note)", "", "truncate(2, note), truncate(10, id)", "id")) {
+      table.alterTable(SchemaChange.setPartitioning(terms));
+      engine
+          .appendRows(
+              table,
+              RowSource.ofRows(
+                  List.of(Arrays.asList(-1, null, "long".repeat(30)), Arrays.asList(50, 1, null))))
+          .commitWithoutBatchId();
+    }
+    deleteRow(0);
+    catalog.cleanupTable("t", ERASE_NOW);
+    List<DataFile> expected = table.getSnapshot().scanFiles(Predicates.alwaysTrue());
+    deleteBaselineAndCheckpoints();
+
+    assertThat(runRepair().filesWithoutStatisticsCount()).isZero();
+
+    assertThat(catalog.loadTable("t").getSnapshot().scanFiles(Predicates.alwaysTrue()))
+        .isEqualTo(expected);
+  }
+
+  @Test
   void keepsAFileWhoseWriterChoseOtherStatistics() {
     appendFiles(0, 1, 20);
     copySingleFile(

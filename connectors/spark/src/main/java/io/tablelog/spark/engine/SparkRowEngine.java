@@ -10,7 +10,6 @@ import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.planner.engine.Action;
 import io.tablelog.planner.engine.KeyHashes;
-import io.tablelog.planner.engine.PredicateFilter;
 import io.tablelog.planner.engine.RowEngine;
 import io.tablelog.planner.engine.SerializableSupplier;
 import io.tablelog.planner.engine.TargetCursor;
@@ -44,7 +43,7 @@ final class SparkRowEngine implements RowEngine {
   private final ImmutableList<Field> keyFields;
   private final @Nullable TargetFunction<UnsafeProjection> keyHash;
   private final EqualityFilter selectionFilter;
-  private final BoundPredicate partitionFilter;
+  private final PartitionFilter partitionFilter;
   private final TargetFunction<BasePredicate> selection;
   private final TargetFunction<BasePredicate> joinCondition;
   private final ThreadLocalCopy<ClauseEvaluator> matched;
@@ -67,7 +66,7 @@ final class SparkRowEngine implements RowEngine {
       RowChange change,
       JoinKeys keys,
       BoundPredicate selectable,
-      BoundPredicate partitionFilter) {
+      PartitionFilter partitionFilter) {
     this.partitionFilter = partitionFilter;
     this.table = table;
     selectionFilter = EqualityFilter.of(selectable);
@@ -148,10 +147,7 @@ final class SparkRowEngine implements RowEngine {
   public RoaringBitmap selectRows(TargetFile file, RoaringBitmap positions) {
     // A file of another partition specification may also hold rows of other partitions.
     RoaringBitmap candidates =
-        partitionFilter.mustMatch(file.openedFile().file())
-            ? positions
-            : new PredicateFilter(table.definition().getSchema(), partitionFilter)
-                .selectRows(file, positions);
+        partitionFilter.selectRows(table.definition().getSchema(), file, positions);
     if (candidates.isEmpty()) {
       return candidates;
     }

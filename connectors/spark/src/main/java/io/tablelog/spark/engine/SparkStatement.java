@@ -1,5 +1,6 @@
 package io.tablelog.spark.engine;
 
+import io.tablelog.core.expression.PartitionPredicates;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
@@ -32,14 +33,14 @@ public final class SparkStatement implements Statement {
       RowChange analyzedChange,
       ReadSet otherReads,
       List<DataFile> addedFiles) {
-    this(target, analyzedChange, Predicates.alwaysTrue(), otherReads, addedFiles);
+    this(target, analyzedChange, PartitionFilter.ALL_ROWS, otherReads, addedFiles);
   }
 
   /** The change applies only to rows that match {@code partitionFilter}. */
   private SparkStatement(
       TableVersion target,
       RowChange analyzedChange,
-      Predicate partitionFilter,
+      PartitionFilter partitionFilter,
       ReadSet otherReads,
       List<DataFile> addedFiles) {
     RowChange change = ExpressionOptimizer.optimizeExpressions(analyzedChange);
@@ -56,29 +57,33 @@ public final class SparkStatement implements Statement {
             change,
             keys,
             selectable.bindToSchema(target.getSchema()),
-            partitionFilter.bindToSchema(target.getSchema()));
+            partitionFilter);
     this.source =
         change
             .source()
             .map(unused -> new SparkSource(change, keys, matchable, otherReads::planQuery));
+    Predicate inPartitions =
+        PartitionPredicates.matchPartitions(target.getSchema(), partitionFilter.partitions());
     this.selection =
         new Selection(
-            Predicates.and(partitionFilter, selectable),
+            Predicates.and(inPartitions, selectable),
             Predicates.and(
-                partitionFilter,
-                selected.convertExactly(fileSchema).orElse(Predicates.alwaysFalse())),
+                inPartitions, selected.convertExactly(fileSchema).orElse(Predicates.alwaysFalse())),
             change.notMatchedBySource().stream().allMatch(Clause::deletesRow));
     this.otherReads = otherReads;
     this.altersSchema = !target.pendingChanges().isEmpty();
     this.addedFiles = addedFiles;
   }
 
-  /** Returns a statement that replaces the rows of the partitions that match {@code predicate}. */
+  /** Returns a statement that replaces the rows that {@code partitionFilter} selects. */
   public static SparkStatement ofPartitionOverwrite(
-      TableVersion target, Predicate predicate, ReadSet otherReads, List<DataFile> addedFiles) {
+      TableVersion target,
+      PartitionFilter partitionFilter,
+      ReadSet otherReads,
+      List<DataFile> addedFiles) {
     RowChange deleteAll =
         RowChange.ofDeletion(new RowCondition(target.getSchema(), Literal.TrueLiteral()));
-    return new SparkStatement(target, deleteAll, predicate, otherReads, addedFiles);
+    return new SparkStatement(target, deleteAll, partitionFilter, otherReads, addedFiles);
   }
 
   @Override

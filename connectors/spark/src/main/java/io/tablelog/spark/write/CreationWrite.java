@@ -55,7 +55,8 @@ public final class CreationWrite extends PartitionedWrite implements RetryableWr
   public CreationWrite(Target target, Map<String, String> rawOptions) {
     super(
         target.definition(),
-        SparkSchemas.toSparkSchema(target.definition().getSchema().getFields()));
+        SparkSchemas.toSparkSchema(target.definition().getSchema().getFields()),
+        /* hasCatalog= */ true);
     this.target = target;
     this.rawOptions = rawOptions;
     this.options = WriteOptions.parseOptions(rawOptions);

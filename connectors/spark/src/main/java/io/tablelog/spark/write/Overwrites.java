@@ -2,7 +2,6 @@ package io.tablelog.spark.write;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.tablelog.core.expression.Predicates;
 import io.tablelog.spark.convert.RowCondition;
 import io.tablelog.spark.session.TableVersion;
 import java.util.Optional;
@@ -16,20 +15,9 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 
 /** Decides which rows an overwrite replaces. */
 final class Overwrites {
-  static final Replacement ALL_ROWS = new Replacement.MatchingFiles(Predicates.alwaysTrue());
+  static final Replacement ALL_ROWS = new Replacement.AllRows();
 
   private Overwrites() {}
-
-  private static Replacement replaceRows(TableVersion target, RowCondition condition) {
-    return condition
-        .convertExactly(target.getCommittedSchema())
-        .filter(
-            predicate ->
-                predicate.bindToSchema(target.getCommittedSchema()).getFieldIds().stream()
-                    .allMatch(target.getDefinition().getPartitioning()::isIdentityInAllSpecs))
-        .<Replacement>map(Replacement.MatchingFiles::new)
-        .orElseGet(() -> new Replacement.MatchingRows(condition));
-  }
 
   /**
    * Returns the condition of an optimized {@code command} or of its options. It selects the rows to
@@ -74,7 +62,7 @@ final class Overwrites {
     if (command instanceof AppendData) {
       return Optional.empty();
     } else if (condition.isPresent()) {
-      return Optional.of(replaceRows(target, condition.get()));
+      return Optional.of(new Replacement.MatchingRows(condition.get()));
     }
     boolean savesPartitions = isSave(command) && options.isDynamicByDefault(target.getDefinition());
     checkArgument(

@@ -32,8 +32,12 @@ abstract class PartitionedWrite implements RequiresDistributionAndOrdering {
   private final List<Expression> partitionValues = new ArrayList<>();
   private final List<NamedReference> identityColumns = new ArrayList<>();
 
-  PartitionedWrite(TableDefinition definition, StructType input) {
+  /** Spark resolves transforms in the target's catalog, so they need {@code hasCatalog}. */
+  PartitionedWrite(TableDefinition definition, StructType input, boolean hasCatalog) {
     for (PartitionField field : definition.getPartitionSpec().fields()) {
+      if (!field.isIdentity() && !hasCatalog) {
+        continue;
+      }
       Field source = definition.getSchema().getField(field.sourceId());
       Arrays.stream(input.fields())
           .filter(column -> column.name().equalsIgnoreCase(source.name()))

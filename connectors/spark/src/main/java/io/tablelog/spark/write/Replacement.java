@@ -1,11 +1,10 @@
 package io.tablelog.spark.write;
 
+import com.google.common.collect.ImmutableSet;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Transaction;
-import io.tablelog.core.expression.PartitionPredicates;
-import io.tablelog.core.expression.Predicate;
-import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.PartitionSpec;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.SchemaChangedException;
@@ -13,6 +12,7 @@ import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.planner.RowChangeJob;
 import io.tablelog.planner.engine.Statement;
 import io.tablelog.spark.convert.RowCondition;
+import io.tablelog.spark.engine.PartitionFilter;
 import io.tablelog.spark.engine.RowChange;
 import io.tablelog.spark.engine.SparkStatement;
 import io.tablelog.spark.read.ReadSet;
@@ -56,11 +56,11 @@ sealed interface Replacement {
     }
   }
 
-  /** The rows that match a predicate that selects whole files. */
-  record MatchingFiles(Predicate predicate) implements Replacement {
+  /** Every row of the table. */
+  record AllRows() implements Replacement {
     @Override
     public Statement createStatement(TableVersion target, ReadSet reads, List<DataFile> files) {
-      return SparkStatement.ofPartitionOverwrite(target, predicate, reads, files);
+      return SparkStatement.ofPartitionOverwrite(target, PartitionFilter.ALL_ROWS, reads, files);
     }
   }
 
@@ -68,15 +68,15 @@ sealed interface Replacement {
   record WrittenPartitions() implements Replacement {
     @Override
     public Statement createStatement(TableVersion target, ReadSet reads, List<DataFile> files) {
-
       // As in Delta Lake, the mode applies only to partitioned tables, even for an empty write.
-      Predicate predicate =
-          target.getDefinition().getPartitionSpec().isPartitioned()
-              ? PartitionPredicates.matchPartitions(
-                  target.getSchema(),
-                  files.stream().map(DataFile::getPartition).distinct().toList())
-              : Predicates.alwaysTrue();
-      return SparkStatement.ofPartitionOverwrite(target, predicate, reads, files);
+      PartitionSpec spec = target.getDefinition().getPartitionSpec();
+      PartitionFilter filter =
+          spec.isPartitioned()
+              ? new PartitionFilter(
+                  spec,
+                  files.stream().map(DataFile::getPartition).collect(ImmutableSet.toImmutableSet()))
+              : PartitionFilter.ALL_ROWS;
+      return SparkStatement.ofPartitionOverwrite(target, filter, reads, files);
     }
   }
 }

@@ -33,8 +33,9 @@ final class TablelogWrite extends PartitionedWrite implements RetryableWrite {
   private boolean streaming;
   private OptionalLong committedVersion = OptionalLong.empty();
 
-  TablelogWrite(TableVersion target, LogicalWriteInfo info, boolean overwrites) {
-    super(target.getDefinition(), info.schema());
+  TablelogWrite(
+      TableVersion target, LogicalWriteInfo info, boolean overwrites, boolean hasCatalog) {
+    super(target.getDefinition(), info.schema(), hasCatalog);
     this.target = target;
     this.info = info;
     this.operation = overwrites ? "overwrite" : "append";

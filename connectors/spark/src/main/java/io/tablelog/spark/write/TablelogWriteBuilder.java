@@ -12,11 +12,14 @@ import org.apache.spark.sql.connector.write.WriteBuilder;
 public final class TablelogWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite {
   private final TableVersion target;
   private final LogicalWriteInfo info;
+  private final boolean hasCatalog;
   private boolean overwrites;
 
-  public TablelogWriteBuilder(TableVersion target, LogicalWriteInfo info) {
+  /** {@code hasCatalog} is false for DataStreamWriter.start, whose plan names no catalog. */
+  public TablelogWriteBuilder(TableVersion target, LogicalWriteInfo info, boolean hasCatalog) {
     this.target = target;
     this.info = info;
+    this.hasCatalog = hasCatalog;
   }
 
   @Override
@@ -42,6 +45,6 @@ public final class TablelogWriteBuilder implements SupportsOverwriteV2, Supports
 
   @Override
   public Write build() {
-    return new TablelogWrite(target, info, overwrites);
+    return new TablelogWrite(target, info, overwrites, hasCatalog);
   }
 }

@@ -12,7 +12,10 @@ import java.util.Optional;
 public final class PartitionDirectories {
   private PartitionDirectories() {}
 
-  /** Refuses a file whose {@code columns} lack a partition column that has a value in its path. */
+  /**
+   * Refuses a file whose {@code columns} lack a current or former partition column that has a value
+   * in its path.
+   */
   public static void checkInput(TableDefinition definition, Input input, Input.Columns columns) {
     findRefusal(definition, input, columns)
         .ifPresent(
@@ -27,8 +30,9 @@ public final class PartitionDirectories {
     if (input instanceof JavaInput) {
       return Optional.empty();
     }
-    for (Field field : definition.getPartitionSpec().listSourceColumns(definition.getSchema())) {
-      if (columns.present().contains(field)) {
+    for (Field field : definition.getSchema().getFields()) {
+      if (columns.present().contains(field)
+          || !definition.getPartitioning().isSourceInAnySpec(field.id())) {
         continue;
       }
       Path path = Path.of(input.getName()).toAbsolutePath().normalize();

@@ -9,6 +9,7 @@ import com.google.common.hash.Hashing;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.runtime.Listings;
 import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.PartitionSpec;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
@@ -226,7 +227,9 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
   private String deriveTimeZoneSuffix(
       FileStores stores, TableDefinition definition, ZoneId timeZone) {
     StringBuilder values = new StringBuilder();
-    for (Field field : definition.getPartitionSpec().listIdentityColumns(definition.getSchema())) {
+    // Files are imported only under the first specification, and a rerun may follow a change.
+    PartitionSpec spec = definition.getPartitioning().specs().get(0);
+    for (Field field : spec.listIdentityColumns(definition.getSchema())) {
       if (field.type() != PrimitiveType.TIMESTAMP) {
         continue;
       }

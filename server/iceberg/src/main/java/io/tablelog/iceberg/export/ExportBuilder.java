@@ -59,9 +59,15 @@ final class ExportBuilder {
   static StatisticsSelection selectStatistics(TableDefinition definition, long fileCount) {
     long columnCount =
         Math.max(MIN_STATISTICS_COLUMN_COUNT, MAX_STATISTICS_COUNT / Math.max(fileCount, 1));
-    return columnCount >= definition.getSchema().getFields().size()
-        ? StatisticsSelection.ALL
-        : StatisticsSelection.of(StatisticsPolicy.listFieldIds(definition, columnCount));
+    if (columnCount >= definition.getSchema().getFields().size()) {
+      return StatisticsSelection.ALL;
+    }
+    Set<Integer> fieldIds = new TreeSet<>(StatisticsPolicy.listFieldIds(definition, columnCount));
+    // Files of another specification have statistics for the current identity columns.
+    if (definition.getPartitioning().hasEvolved()) {
+      definition.getPartitionSpec().fields().forEach(field -> fieldIds.add(field.sourceId()));
+    }
+    return StatisticsSelection.of(fieldIds);
   }
 
   /** Writes every manifest. */

@@ -63,7 +63,7 @@ public final class IcebergLayout {
     // column that the primary key has made not null stays optional.
     TableDefinition withoutKey = definition.applyChanges(SchemaChange.dropPrimaryKey());
     this.schema = new Schema(convertFields(withoutKey.getSchema().getFields()));
-    this.specs = IcebergSpecs.convertSpecs(definition.getPartitioning(), schema);
+    this.specs = IcebergSpecs.convertSpecs(definition, schema);
   }
 
   public TableDefinition getDefinition() {

@@ -1,8 +1,11 @@
 package io.tablelog.iceberg.metadata;
 
+import static io.tablelog.core.schema.Schema.ROOT_ID;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tablelog.core.schema.PartitionField;
 import io.tablelog.core.schema.Partitioning;
+import io.tablelog.core.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +24,8 @@ final class IcebergSpecs {
 
   private IcebergSpecs() {}
 
-  static List<PartitionSpec> convertSpecs(Partitioning partitioning, Schema schema) {
+  static List<PartitionSpec> convertSpecs(TableDefinition definition, Schema schema) {
+    Partitioning partitioning = definition.getPartitioning();
     Map<PartitionField, ObjectNode> fields = new HashMap<>();
     Set<String> usedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     schema.columns().forEach(column -> usedNames.add(column.name()));
@@ -34,7 +38,9 @@ final class IcebergSpecs {
               .createObjectNode()
               .put(
                   "name",
-                  field.isIdentity() ? columnName : chooseName(field, columnName, usedNames))
+                  field.isIdentity()
+                      ? columnName
+                      : chooseName(definition, field, columnName, usedNames))
               .put(
                   "transform",
                   field.transform().hasParameter()
@@ -53,8 +59,12 @@ final class IcebergSpecs {
     return List.copyOf(specs);
   }
 
-  /** Returns a name such as {@code seen_day} or {@code id_bucket_16}, which no column may have. */
-  private static String chooseName(PartitionField field, String columnName, Set<String> usedNames) {
+  /**
+   * Returns a name such as {@code seen_day} or {@code id_bucket_16} that no column has ever had,
+   * because readers bind a specification to the schema of any snapshot.
+   */
+  private static String chooseName(
+      TableDefinition definition, PartitionField field, String columnName, Set<String> usedNames) {
     StringBuilder name =
         new StringBuilder(columnName)
             .append('_')
@@ -63,7 +73,8 @@ final class IcebergSpecs {
     if (field.transform().hasParameter()) {
       name.append('_').append(field.parameter());
     }
-    while (!usedNames.add(name.toString())) {
+    while (definition.findImportedFieldId(ROOT_ID, name.toString()).isPresent()
+        || !usedNames.add(name.toString())) {
       name.append('_');
     }
     return name.toString();

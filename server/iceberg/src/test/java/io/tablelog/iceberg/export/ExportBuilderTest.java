@@ -3,6 +3,7 @@ package io.tablelog.iceberg.export;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tablelog.core.file.StatisticsSelection;
+import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -23,5 +24,14 @@ class ExportBuilderTest {
         .isEqualTo(StatisticsSelection.ALL);
     assertThat(ExportBuilder.selectStatistics(definition, 5_000_000).fieldIds())
         .containsExactly(1, 2, 3, 4, 20, 25);
+  }
+
+  @Test
+  void keepsStatisticsOfAColumnThatBecameAnIdentityPartition() {
+    TableDefinition definition =
+        TableDefinition.parseText("a int, b int, c int, d int, e int, sold date", "month(sold)")
+            .applyChanges(SchemaChange.setPartitioning("sold"));
+    assertThat(ExportBuilder.selectStatistics(definition, 5_000_000).fieldIds())
+        .contains(definition.getSchema().getField("sold").id());
   }
 }

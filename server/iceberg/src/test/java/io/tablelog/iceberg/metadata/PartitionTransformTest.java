@@ -82,6 +82,14 @@ final class PartitionTransformTest {
         .containsExactly("1001 ts_day_", "1000 a");
   }
 
+  @Test
+  void bindsSpecToTheSchemaOfAnOlderSnapshot() {
+    TableDefinition older = TableDefinition.parseText("ts timestamp, ts_day date", "day(ts)");
+    IcebergLayout layout = createLayout(older.applyChanges(SchemaChange.dropColumn("ts_day")));
+    assertThat(layout.getCurrentSpec().toUnbound().bind(createLayout(older).getSchema()))
+        .isEqualTo(createLayout(older).getCurrentSpec());
+  }
+
   /** The first numbers are -1, 0 and 1. */
   private static Value createValue(String type, int index, Random random) {
     if (type.equals("string") || type.equals("binary")) {
