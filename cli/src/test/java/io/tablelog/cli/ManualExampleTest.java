@@ -6,9 +6,11 @@ import io.tablelog.cli.framework.Processes;
 import io.tablelog.testing.Examples;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class ManualExampleTest {
   @Test
   void runsShellExamplesOfCommandLineManual(@TempDir Path directory) throws Exception {

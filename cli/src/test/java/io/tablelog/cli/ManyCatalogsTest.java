@@ -14,9 +14,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class ManyCatalogsTest {
   private static final int TABLE_COUNT = 64;
   private static final int OUT_OF_MEMORY_EXIT_CODE = 3;

@@ -27,12 +27,14 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs {@code tablelog server} with its maintenance worker, both as processes. */
+@Tag("slow")
 class ServerWorkerTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int TIER_FILE_COUNT = 20;

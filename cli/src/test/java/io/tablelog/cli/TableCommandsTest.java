@@ -15,10 +15,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the metadata commands on a table with versions 1 (create), 2 and 3 (appends). */
+@Tag("slow")
 class TableCommandsTest {
   @TempDir Path directory;
   private CommandRunner runner;

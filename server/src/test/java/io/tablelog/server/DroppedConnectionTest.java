@@ -11,8 +11,10 @@ import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.protocol.GrpcConnection;
 import io.tablelog.protocol.Wire;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class DroppedConnectionTest extends ServerFixture {
   private static final Duration COMMAND_LINE_TIMEOUT = Duration.ofSeconds(30);
 

@@ -22,9 +22,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Writers and readers run through real sockets while servers fail. */
+@Tag("slow")
 class FailoverTest extends ServerFixture {
   private static final int WRITER_COUNT = 8;
 

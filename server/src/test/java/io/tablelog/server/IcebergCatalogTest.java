@@ -71,12 +71,14 @@ import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.apache.iceberg.util.ThreadPools;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Reads tables with Iceberg's own REST client. */
+@Tag("slow")
 final class IcebergCatalogTest extends ServerFixture {
   private static final TableIdentifier IDENTIFIER = TableIdentifier.of("default", TABLE);
   private static final String TABLE_PATH = "/iceberg/v1/namespaces/default/tables/" + TABLE;

@@ -16,11 +16,13 @@ import java.net.http.HttpResponse;
 import java.util.List;
 import org.apache.iceberg.util.JsonUtil;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Sends the requests of the REST specification that Iceberg's Java client does not send. */
+@Tag("slow")
 final class IcebergProtocolTest extends ServerFixture {
   private final HttpClient http = HttpClient.newHttpClient();
   private TableServer server;

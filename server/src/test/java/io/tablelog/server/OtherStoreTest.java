@@ -21,12 +21,14 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client has the server's warehouse location, but in another store. */
+@Tag("slow")
 class OtherStoreTest extends ServerFixture {
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "true, true"})

@@ -20,11 +20,13 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.apache.flink.types.Row;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job reads its input again, and has no state of the attempt that committed it. */
+@Tag("slow")
 class RerunTest extends SequenceJobFixture {
   private static final String RERUN_ERROR = "from another checkpoint";
   private static final TypeInformation<Row> ROW_TYPE = Types.ROW(Types.LONG, Types.STRING);

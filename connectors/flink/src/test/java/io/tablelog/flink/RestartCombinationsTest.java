@@ -12,6 +12,7 @@ import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Restarts a job in every combination of state, writer id, table restore and former job. The rows
  * are exact, or the job is refused every time and commits nothing.
  */
+@Tag("slow")
 class RestartCombinationsTest extends SequenceJobFixture {
   /** The former job has committed the ids below 20, and uploaded those below 30. */
   enum State {

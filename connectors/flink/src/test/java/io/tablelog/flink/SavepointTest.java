@@ -15,11 +15,13 @@ import io.tablelog.core.schema.SchemaChange;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job resumes from a savepoint after its table, or its own settings, have changed. */
+@Tag("slow")
 class SavepointTest extends SequenceJobFixture {
   @Test
   void commitsPendingFilesAfterDowntimeAndCleanup() throws Exception {

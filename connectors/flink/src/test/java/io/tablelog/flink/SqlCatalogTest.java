@@ -8,10 +8,12 @@ import io.tablelog.core.schema.TableDefinition;
 import java.util.Map;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("slow")
 class SqlCatalogTest extends FlinkFixture {
   private final StreamTableEnvironment tables =
       StreamTableEnvironment.create(createEnvironment(Map.of()));

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Map;
 import org.apache.flink.core.fs.Path;
 import org.apache.flink.util.FileUtils;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * The "sql" fixtures have a {@link SqlSequenceJob} of parallelism 2 on a partitioned table, with
  * committed batches and a pending one.
  */
+@Tag("slow")
 class StateVersionOneTest extends FlinkFixture {
   String getFixtureDirectory() {
     return "src/test/fixtures/state-version-1";

@@ -16,10 +16,12 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.apache.flink.types.Row;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** The sink shares a task manager's heap and metaspace with other subtasks and jobs. */
+@Tag("slow")
 class TaskManagerResourcesTest extends FlinkFixture {
   private static final String CLASS_PATH = System.getProperty("java.class.path");
 

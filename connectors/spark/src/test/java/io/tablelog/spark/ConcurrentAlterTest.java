@@ -26,6 +26,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.CommandExecutionMode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Runs every kind of batch write against every kind of alteration by another process, at each phase
  * of the write, and compares the table with serial executions.
  */
+@Tag("slow")
 class ConcurrentAlterTest extends SparkFixture {
   private static final TableDefinition DEFINITION =
       TableDefinition.parseText(

@@ -19,12 +19,14 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.util.LongAccumulator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The batch ids of foreachBatch, on other threads and beside batch jobs with the same ids. */
+@Tag("slow")
 class ForeachBatchTest extends StreamFixture {
   /** How a write on another thread gets the rows of its micro-batch. */
   enum RowSource {

@@ -8,12 +8,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.spark.sql.api.java.UDF0;
 import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.DataTypes;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A row change evaluates a nondeterministic value once for each row, as a query does. */
+@Tag("slow")
 class NondeterministicAssignmentTest extends SparkFixture {
   private static final AtomicInteger CALL_COUNT = new AtomicInteger();
 

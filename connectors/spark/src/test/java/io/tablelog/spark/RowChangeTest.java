@@ -15,6 +15,7 @@ import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import scala.collection.immutable.Map.Map1;
 
 /** MERGE, UPDATE and DELETE with unusual sources, conditions and values. */
+@Tag("slow")
 class RowChangeTest extends SparkFixture {
   private static final AtomicLong NEXT_KEY = new AtomicLong();
 

@@ -24,6 +24,7 @@ import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Streams whose checkpoint is on S3, with credentials that only their session has. */
+@Tag("slow")
 class S3CheckpointTest extends StreamFixture {
   private static final String MANAGER_KEY = "spark.sql.streaming.checkpointFileManagerClass";
   private static InProcessCluster storage;

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Runs generated statements beside each other, appends and compaction, all on the same keys. Each
  * must commit, and each version must equal its statement's effect on the version before it.
  */
+@Tag("slow")
 class SerialExecutionTest extends SparkFixture {
   private static final int STATEMENTS_PER_SESSION = Integer.getInteger("serial.statements", 8);
   private static final long SEED = Long.getLong("serial.seed", 1);

@@ -16,11 +16,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Catalogs with different locations of one warehouse, or with one location in different stores. */
+@Tag("slow")
 class SharedWarehouseTest extends SparkFixture {
   @BeforeEach
   void createTable() throws IOException {

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Splits and page filters start inside a page, where a decoder has to skip values. */
+@Tag("slow")
 class SplitEncodingTest extends SparkFixture {
   private static final List<String> EXPRESSIONS =
       List.of(

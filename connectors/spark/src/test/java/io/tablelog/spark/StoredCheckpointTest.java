@@ -14,12 +14,14 @@ import java.util.Map;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Resumes the streams that {@link CheckpointFixture} ran on the released connectors. */
+@Tag("slow")
 class StoredCheckpointTest extends SparkFixture {
   @ParameterizedTest
   @CsvSource({"default_id, 1", "named, 0", "each_batch, 1"})

@@ -19,11 +19,13 @@ import org.apache.spark.sql.functions;
 import org.apache.spark.sql.streaming.StreamingQuery;
 import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.sql.types.DataTypes;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class StreamRecoveryTest extends StreamFixture {
   private static final Map<String, String> LOADER = Map.of("writer-id", "loader");
   private static final String REUSE_ERROR = "this query's checkpoint does not record it";

@@ -20,6 +20,7 @@ import org.apache.spark.sql.streaming.StreamingQuery;
 import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Enumerates the restarts of a sink. The former driver commits the ids 1 to 3 in micro-batch 0 and
  * the id 4 in micro-batch 1, and is interrupted in micro-batch 2, which has the id 5.
  */
+@Tag("slow")
 class StreamRestartTest extends StreamFixture {
   private static volatile Runnable taskAction = () -> {};
 

@@ -13,12 +13,14 @@ import java.util.Map;
 import org.apache.commons.io.FileUtils;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table's default writer id, and changes of a writer id. */
+@Tag("slow")
 class StreamWriterIdTest extends StreamFixture {
   private static final String RERUN_ERROR = "from another checkpoint";
 

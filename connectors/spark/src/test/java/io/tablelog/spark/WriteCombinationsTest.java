@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Writes the row (11, 'a') with every syntax, option, session mode and kind of target, with and
  * without a read of the target.
  */
+@Tag("slow")
 class WriteCombinationsTest extends SparkFixture {
   private enum Syntax {
     SQL_INTO,

@@ -21,10 +21,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Rebuilds a table from its log in a JVM whose heap is half of the log's size. */
+@Tag("slow")
 final class BoundedRecoveryTest {
   private static final int BATCH_COUNT = 1000;
   private static final int FILES_PER_BATCH = 500;

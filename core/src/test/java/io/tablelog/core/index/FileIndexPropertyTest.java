@@ -21,10 +21,12 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares the index with a plain set under random histories. */
+@Tag("slow")
 class FileIndexPropertyTest {
   private Random random;
   private RandomFiles generator;

@@ -19,9 +19,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Checks costs and failures on a table of about 270 parts. */
+@Tag("slow")
 class FileIndexTest {
   private static final int PART_BYTE_COUNT = 8192;
   private static final int FILE_COUNT = 20_000;

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -36,6 +37,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Every kind of write against every kind of schema change, at each phase of the write. The command
  * line runs the writes whose input is a file.
  */
+@Tag("slow")
 class ConcurrentSchemaChangeTest extends WarehouseTest {
   private static final List<String> COLUMNS = List.of("id", "a", "b", "s");
   private static final List<List<?>> ROWS = List.of(List.of(1, 10, 20, Map.of("x", 30, "y", 40)));

@@ -13,12 +13,14 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Comparisons in row changes whose operands have different types. */
+@Tag("slow")
 class ImplicitCastTest extends WarehouseTest {
   private static final String DIALECT_HINT = "--dialect duckdb";
 

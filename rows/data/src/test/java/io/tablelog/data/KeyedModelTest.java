@@ -62,12 +62,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Compares two competing sequencers with {@link KeyedModel}, between every other kind of commit.
  */
+@Tag("slow")
 final class KeyedModelTest extends WarehouseTest {
   private static final int SEED_COUNT = Integer.getInteger("seeds", 12);
   private static final int STEP_COUNT = 50;

@@ -11,12 +11,14 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Floating-point input for columns of exact numbers. */
+@Tag("slow")
 class NumberConversionTest extends WarehouseTest {
   @ParameterizedTest
   @CsvSource({

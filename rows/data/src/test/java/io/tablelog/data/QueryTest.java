@@ -31,11 +31,13 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TimeZone;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@Tag("slow")
 class QueryTest extends WarehouseTest {
   private static final String SCHEMA =
       "n int, l bigint, f float, x double, m decimal(9, 2), w decimal(38, 0), s string, b boolean, d date, ts timestamp, ntz timestamp_ntz";

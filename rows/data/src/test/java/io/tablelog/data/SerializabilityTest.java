@@ -36,6 +36,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -43,6 +44,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Runs random jobs concurrently, with storage faults, aborts and blind reruns, and compares every
  * version with a plain DuckDB table that applies the same jobs in commit order.
  */
+@Tag("slow")
 class SerializabilityTest extends WarehouseTest {
   private static final int WORKER_COUNT = 4;
   private static final int STEP_COUNT = Integer.getInteger("stepCount", 20);

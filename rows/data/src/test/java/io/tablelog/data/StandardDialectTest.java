@@ -17,10 +17,12 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares deletes by generated conditions with a model of three-valued logic. */
+@Tag("slow")
 class StandardDialectTest extends WarehouseTest {
   private static final List<String> COLUMNS = List.of("a", "b", "c", "d");
   private static final List<List<String>> VALUES_BY_COLUMN =

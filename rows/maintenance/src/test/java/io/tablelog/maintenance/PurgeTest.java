@@ -54,6 +54,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +65,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * When a purge is complete, or the deadline has passed, no decoded object holds a planted value.
  */
+@Tag("slow")
 class PurgeTest extends WarehouseTest {
   private static final String SECRET = "SECRET";
   private static final Predicate HAS_SECRET = Predicates.equal("email", SECRET);

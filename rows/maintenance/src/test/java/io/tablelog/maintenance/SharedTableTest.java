@@ -28,9 +28,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Scripted interleavings of a compactor's steps with other compactors and with statements. */
+@Tag("slow")
 class SharedTableTest extends WarehouseTest {
   private static final CompactionOptions DUE =
       CompactionOptions.DEFAULT.withScope(CompactionScope.DUE);

@@ -18,11 +18,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Merges a source of 120 MB, in blocks of 1 MiB, in a process whose heap is 96 MiB. */
+@Tag("slow")
 class BoundedMemoryTest {
   private static final int WIDE_ROW_COUNT = 3000;
   private static final int WIDE_ROW_BYTE_COUNT = 40_000;

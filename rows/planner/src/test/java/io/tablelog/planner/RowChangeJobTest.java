@@ -35,8 +35,10 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class RowChangeJobTest {
   private static final Execution EXECUTION = new SerializingExecution(2, 1 << 20, 1 << 24);
   private static final Execution TASKS_ONLY = new SerializingExecution(2, 1 << 20, 0);

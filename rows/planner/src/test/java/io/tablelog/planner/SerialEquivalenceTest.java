@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tablelog.jobs.JobResult;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@link SeedRunner} runs any other seeds. */
+@Tag("slow")
 class SerialEquivalenceTest {
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("planner.seedCount", 30));

@@ -43,12 +43,14 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Plants values through a running Flink job, deletes them, and searches every stored object. */
 @Timeout(600)
+@Tag("slow")
 class ErasureTest {
   private static final String TABLE = "users";
   private static final String SECRET = "SECRET";

@@ -42,6 +42,7 @@ import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +53,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Import refuses a file, or every reader returns the values that its writer meant. */
 @ExtendWith(Engines.Resolver.class)
+@Tag("slow")
 class ForeignFilesTest {
   private final Engines engines;
   @TempDir Path directory;

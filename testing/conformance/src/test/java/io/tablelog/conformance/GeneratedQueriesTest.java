@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * and {@code conformance.seedCount} choose the seeds.
  */
 @ExtendWith(Engines.Resolver.class)
+@Tag("slow")
 class GeneratedQueriesTest {
   private static final int QUERY_COUNT = 30;
 

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TimeZone;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
  * All writers compute the same partitions, and all readers find the rows of every specification.
  */
 @ExtendWith(Engines.Resolver.class)
+@Tag("slow")
 class PartitioningTest {
   @Test
   void partitionsInUtcInEveryTimeZone(Engines engines) throws Exception {

@@ -9,11 +9,13 @@ import io.tablelog.promisecheck.history.History;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class PromiseCheckTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs {@code differential.programs} programs, with seeds from {@code differential.seed} on. */
+@Tag("slow")
 class DifferentialTest {
   private static final int DEFAULT_PROGRAM_COUNT = 15;
   private static final long FIRST_SEED = Long.getLong("differential.seed", 0);

@@ -17,12 +17,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Competing writers: no commit is lost, and none starves. */
+@Tag("slow")
 class ContentionTest extends ScenarioTest {
   @Test
   void commitsAPausedWriterAboveTheEntriesThatTookItsSequence() {

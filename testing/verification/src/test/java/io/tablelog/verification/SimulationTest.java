@@ -7,10 +7,12 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class SimulationTest {
   private static final int SEED_COUNT = 600;
   private static final int GROUP_SEED_COUNT = 60;

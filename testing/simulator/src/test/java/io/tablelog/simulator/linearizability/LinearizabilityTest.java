@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
  * {@code simulator.rounds} and {@code simulator.seed} make the run longer or different.
  */
 @DisabledOnOs(OS.WINDOWS)
+@Tag("slow")
 class LinearizabilityTest {
   private static final int NODE_COUNT = 3;
   private static final int CLIENT_COUNT = 12;

@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks that the comparison detects each kind of fault. */
+@Tag("slow")
 class ProgramRunnerTest {
   private static final Step CREATE = Step.ofWrite("", "t", "CREATE TABLE t (x DOUBLE)");
   private static final Step INSERT = Step.ofWrite("", "t", "INSERT INTO t VALUES (0)");
