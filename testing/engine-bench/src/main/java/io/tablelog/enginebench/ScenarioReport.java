@@ -66,7 +66,7 @@ record ScenarioReport(
   private static final double MAX_FILE_GROWTH = 0.25;
 
   /** Compaction leaves this many small files in a partition, so less growth shows no backlog. */
-  private static final long UNCOMPACTED_FILES_PER_DAY = 20;
+  private static final int UNCOMPACTED_FILES_PER_DAY = 20;
 
   /** The data files that one engine's queries read, and their storage requests. */
   record QueryCost(
@@ -96,7 +96,7 @@ record ScenarioReport(
       violations.add("Calls failed or did not finish in groups=" + failedGroups);
     }
     List<Long> peaks = findPeakFileCounts(settings, run.start(), history, 3);
-    long uncompactedCount = UNCOMPACTED_FILES_PER_DAY * settings.streams().activeDayCount();
+    int uncompactedCount = UNCOMPACTED_FILES_PER_DAY * settings.streams().activeDayCount();
     if (peaks.get(2) - peaks.get(1)
         > Math.max(uncompactedCount, MAX_FILE_GROWTH * batches.size() / 3)) {
       violations.add("Compaction fell behind: the thirds have peakFileCounts=" + peaks);
