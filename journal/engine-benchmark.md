@@ -78,3 +78,13 @@ a Spark stream's `addBatch` hid the batches that queued behind a slow one, a Jav
 - **Killed writers.** A worker used to send its samples at the end. It now sends each at once, so its successor knows which batches to rerun.
 - **The size of the model.** It keeps rows only for keys that a job can update or delete. At the large load, 96% of the appended keys are outside that range, and only enter the sums.
 - **Peers.** The published `delta-storage` 4.5.0 has the conditional log store, but no 4.5 build of the Spark connector was available, so the scenario stays on 4.4.1. `bench-peers` always gave Delta Kernel a conditional PUT.
+
+### The first upsert runs
+
+We alternated `6a28fa52` and `c350f0b8` three times with the preset `upserts` on 20 million rows; [the manual](../docs/engine-benchmark.md#results-of-the-upsert-streams) has the figures.
+In the six runs, the virtual processors waited 1,391, 918, 683, 2, 943 and 324 s for the host, so only the fourth is undisturbed. Our timeout of 210 s ended the first two, and their output was lost.
+Their idle clusters may have kept running during the others.
+
+The release committed 7 and 5 of 1,800 batches. Change batches committed all, with exact rows and answers, at a p99 of 2.5 and 4.7 s. In the undisturbed run, the generator's timers were 4 ms late at p99, and the probe's PUT took 140 ms
+against the profile's 137, so neither explains the miss. That run sent 500 conditional PUTs and 809 HEADs a second, against 44 plain PUTs, and its median plan took 1.2 s. We guess that these are the Iceberg export's conversions of
+deletion vectors, but have not counted requests by key. They are over three quarters of the request cost.
