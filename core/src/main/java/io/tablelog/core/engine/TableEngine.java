@@ -83,6 +83,7 @@ public final class TableEngine implements TableBackend {
   private final Set<Operation> pendingOperations = ConcurrentHashMap.newKeySet();
   private final AtomicLong reportedByteCount = new AtomicLong();
   private final AtomicBoolean hasStartedIdleCheckpoint = new AtomicBoolean();
+  private final CompletableFuture<Void> shutdownFailure = new CompletableFuture<>();
   private volatile long lastUseNanos;
   private volatile boolean hasOpenedLease;
 
@@ -105,7 +106,7 @@ public final class TableEngine implements TableBackend {
             (isRetry, load) ->
                 resources
                     .stateMemory()
-                    .limitLoad(isRetry, () -> load.get().thenRun(this::reportGrowth)));
+                    .limitLoad(isRetry, () -> loadUntilShutdown(load).thenRun(this::reportGrowth)));
     versions =
         new VersionResolver(
             follower,
@@ -341,10 +342,26 @@ public final class TableEngine implements TableBackend {
     return log;
   }
 
-  /** Stops committing for other processes, and waits for the running checkpoint. */
+  /** Fails the first load, stops committing for other processes, and waits for the checkpoint. */
   CompletableFuture<Void> shutDown() {
     commitLoop.closeInbox();
+    // The caller holds the pool's lock, under which the callbacks of requests must not run.
+    scheduler.execute(
+        () ->
+            shutdownFailure.completeExceptionally(
+                new ServiceException(
+                    Code.SERVER_UNAVAILABLE,
+                    "The catalog or server was closed before it loaded table " + name)));
     return awaitCheckpoint();
+  }
+
+  /**
+   * The store may outlive this engine and never respond, and other pools need the load's permit.
+   */
+  private CompletableFuture<Void> loadUntilShutdown(Supplier<CompletableFuture<Void>> load) {
+    return shutdownFailure.isDone()
+        ? shutdownFailure
+        : load.get().runAfterEither(shutdownFailure, () -> {});
   }
 
   List<CompletableFuture<?>> listPendingOperations() {
