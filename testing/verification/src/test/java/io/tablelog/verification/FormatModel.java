@@ -3,6 +3,8 @@ package io.tablelog.verification;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.TableDefinitionProto;
+import io.tablelog.core.schema.TableProperties;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +16,7 @@ final class FormatModel {
   private final EventLoop loop;
   private final Set<String> readerFeatures = new HashSet<>();
   private final Set<String> writerFeatures = new HashSet<>();
+  private final Set<String> usedWriterFeatures = new HashSet<>();
 
   /** The last version that was committed in format version 1. */
   private long lastOldVersion = Long.MAX_VALUE;
@@ -37,11 +40,14 @@ final class FormatModel {
         "a feature was added twice, or before the upgrade",
         addedFeatures);
     List<String> addedWriterFeatures = record.getUpgradeFormat().getWriterFeaturesList();
-    loop.checkInvariant(
-        addedWriterFeatures.isEmpty()
-            || (isUpgraded() && writerFeatures.addAll(addedWriterFeatures)),
-        "a writer feature was added twice, or before the upgrade",
-        addedWriterFeatures);
+    for (String feature : addedWriterFeatures) {
+      loop.checkInvariant(
+          isUpgraded() && writerFeatures.add(feature),
+          "a writer feature was added twice, or before the upgrade",
+          feature);
+    }
+    recordUsedFeatures(record.getEntry().getCreate());
+    recordUsedFeatures(record.getEntry().getAlter().getDefinition());
     loop.checkInvariant(
         record.getEntry().getMembersCount() == 0 || readerFeatures.contains("batch-groups"),
         "a group precedes its feature");
@@ -65,5 +71,19 @@ final class FormatModel {
             && object.getReaderFeaturesList().containsAll(readerFeatures),
         "a log object has the wrong format version",
         object.getSequence());
+    loop.checkInvariant(
+        writerFeatures.equals(usedWriterFeatures),
+        "the writer features differ from those that the definitions have used",
+        writerFeatures,
+        usedWriterFeatures);
+  }
+
+  private void recordUsedFeatures(TableDefinitionProto definition) {
+    if (definition.hasPrimaryKey()) {
+      usedWriterFeatures.add("primary-keys");
+    }
+    if (TableProperties.requiresBatchId(definition)) {
+      usedWriterFeatures.add("required-batch-ids");
+    }
   }
 }
