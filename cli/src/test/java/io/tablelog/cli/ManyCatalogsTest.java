@@ -21,7 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 class ManyCatalogsTest {
   private static final int TABLE_COUNT = 64;
-  private static final int OUT_OF_MEMORY_EXIT_CODE = 3;
 
   @TempDir Path directory;
 
