@@ -3,11 +3,11 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.base.Suppliers;
 import io.tablelog.core.engine.EngineMemory;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.LazyValues;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.service.RequestContext;
@@ -27,7 +27,7 @@ final class LocalEngines implements TableService {
   private static final int FALLBACK_CHECKPOINT_FACTOR = 4;
 
   private static final Supplier<EngineMemory> PROCESS_MEMORY =
-      Suppliers.memoize(
+      LazyValues.memoizeResult(
           () ->
               new EngineMemory(
                   SystemScheduler.getInstance(), EngineSettings.createDefault().cacheByteCount()));

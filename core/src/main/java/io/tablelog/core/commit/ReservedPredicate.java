@@ -1,9 +1,9 @@
 package io.tablelog.core.commit;
 
-import com.google.common.base.Suppliers;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.DisjunctionIndex;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.runtime.LazyValues;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
@@ -28,7 +28,7 @@ final class ReservedPredicate {
                 && or.children().size() > MAX_SYNCHRONOUS_TERM_COUNT
             ? executor
             : Runnable::run;
-    this.index = Suppliers.memoize(this::buildIndex);
+    this.index = LazyValues.memoizeResult(this::buildIndex);
   }
 
   boolean mayMatch(DataFile file) {

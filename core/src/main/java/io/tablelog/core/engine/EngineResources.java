@@ -1,9 +1,9 @@
 package io.tablelog.core.engine;
 
-import com.google.common.base.Suppliers;
 import io.tablelog.core.log.LogCache;
 import io.tablelog.core.log.StoreProbe;
 import io.tablelog.core.part.PartCache;
+import io.tablelog.core.runtime.LazyValues;
 import io.tablelog.core.runtime.Scheduler;
 import java.util.function.Supplier;
 
@@ -31,6 +31,6 @@ record EngineResources(
         PlanQueue.createForReads(scheduler),
         PlanQueue.createForScans(scheduler),
         memory.states,
-        Suppliers.memoize(scheduler::nextRandomLong));
+        LazyValues.memoizeResult(scheduler::nextRandomLong));
   }
 }
