@@ -64,6 +64,7 @@ final class Checkpointer {
   private final PartStore parts;
   private final EngineSettings settings;
   private final StateMemory memory;
+  private final String cacheScope;
   private final Scheduler scheduler;
   private final Function<LogRecord, CompletableFuture<CommitResponse>> committer;
 
@@ -88,6 +89,7 @@ final class Checkpointer {
     this.parts = parts;
     this.settings = resources.settings();
     this.memory = resources.stateMemory();
+    this.cacheScope = resources.cacheScope();
     this.scheduler = parts.getScheduler();
     this.committer = committer;
     this.nextAttemptNanos = scheduler.getNanoTime();
@@ -257,6 +259,7 @@ final class Checkpointer {
         .thenCompose(
             unused ->
                 memory.limitCheckpoint(
+                    cacheScope,
                     state.tail().getByteCount(),
                     () ->
                         CheckpointWriter.writeCheckpoint(

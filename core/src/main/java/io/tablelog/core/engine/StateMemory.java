@@ -45,6 +45,9 @@ final class StateMemory {
 
   private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(50);
 
+  /** A large checkpoint takes tens of seconds even on a responsive store. */
+  private static final Duration CHECKPOINT_STALL_TIMEOUT = Duration.ofMinutes(1);
+
   private record Usage(TableEngine engine, long idleNanos) {}
 
   private final long maxByteCount;
@@ -60,8 +63,8 @@ final class StateMemory {
   StateMemory(long maxByteCount, Scheduler scheduler) {
     this.maxByteCount = maxByteCount;
     this.scheduler = scheduler;
-    this.loads = new LoadLimiter(maxByteCount);
-    this.checkpoints = new LoadLimiter(maxByteCount / 4);
+    this.loads = new LoadLimiter(maxByteCount, LoadLimiter.READ_STALL_TIMEOUT);
+    this.checkpoints = new LoadLimiter(maxByteCount / 4, CHECKPOINT_STALL_TIMEOUT);
     this.oldStates = new OldStateMemory(maxByteCount / 2);
   }
 
@@ -86,8 +89,10 @@ final class StateMemory {
    * Starts the first {@code load} of a table once other loads and requests leave room for it.
    * Retries of failed loads leave room for other tables.
    */
-  CompletableFuture<Void> limitLoad(boolean isRetry, Supplier<CompletableFuture<Void>> load) {
+  CompletableFuture<Void> limitLoad(
+      String scope, boolean isRetry, Supplier<CompletableFuture<Void>> load) {
     return loads.runLoad(
+        scope,
         new Object(),
         BYTES_PER_LOAD,
         isRetry ? LoadPriority.BULK : LoadPriority.INTERACTIVE,
@@ -98,8 +103,9 @@ final class StateMemory {
 
   /** Starts {@code write}, for a tail of {@code tailByteCount}, once others leave room for it. */
   <T> CompletableFuture<T> limitCheckpoint(
-      long tailByteCount, Supplier<CompletableFuture<T>> write) {
+      String scope, long tailByteCount, Supplier<CompletableFuture<T>> write) {
     return checkpoints.runLoad(
+        scope,
         new Object(),
         CHECKPOINT_BYTES_PER_TAIL_BYTE * tailByteCount,
         LoadPriority.INTERACTIVE,

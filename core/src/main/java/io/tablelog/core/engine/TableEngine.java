@@ -106,7 +106,10 @@ public final class TableEngine implements TableBackend {
             (isRetry, load) ->
                 resources
                     .stateMemory()
-                    .limitLoad(isRetry, () -> loadUntilShutdown(load).thenRun(this::reportGrowth)));
+                    .limitLoad(
+                        resources.cacheScope(),
+                        isRetry,
+                        () -> loadUntilShutdown(load).thenRun(this::reportGrowth)));
     versions =
         new VersionResolver(
             follower,

@@ -58,7 +58,8 @@ public final class PartCache {
     this.maxByteCount = maxByteCount;
     limiter =
         new LoadLimiter(
-            Math.max(MIN_LOADING_BYTE_COUNT, Math.min(maxByteCount / 6, MAX_LOADING_BYTE_COUNT)));
+            Math.max(MIN_LOADING_BYTE_COUNT, Math.min(maxByteCount / 6, MAX_LOADING_BYTE_COUNT)),
+            LoadLimiter.READ_STALL_TIMEOUT);
   }
 
   /** Returns the memory limit. */

@@ -152,10 +152,12 @@ public final class PartStore {
     LoadLimiter limiter = cache.getLimiter();
     CompletableFuture<T> value =
         deriveValue(
-            part, variant, () -> limiter.runLoad(key, byteCount, priority, scheduler, loader));
+            part,
+            variant,
+            () -> limiter.runLoad(cacheScope, key, byteCount, priority, scheduler, loader));
     if (priority == LoadPriority.INTERACTIVE && !value.isDone()) {
       // This call may have joined a bulk load.
-      limiter.raisePriority(key);
+      limiter.raisePriority(key, scheduler);
     }
     return value;
   }

@@ -155,6 +155,7 @@ class StateMemoryTest {
     for (int index = 0; index < 4; index++) {
       var unused =
           memory.limitLoad(
+              "catalog",
               /* isRetry= */ false,
               () -> {
                 startedLoads.add(new CompletableFuture<>());

@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.PartReference;
+import io.tablelog.core.runtime.ManualScheduler;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.PrefixedObjectStore;
 import io.tablelog.storage.StorageException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,7 +41,8 @@ class PartStoreTest {
   private final PartCache cache = new PartCache(10_000);
   private final PartStore store = new PartStore(objects, cache, SystemScheduler.getInstance());
   private final PartWriter writer = new PartWriter(store, new Upload(3, 4));
-  private final LoadLimiter limiter = new LoadLimiter(12);
+  private final LoadLimiter limiter = new LoadLimiter(12, LoadLimiter.READ_STALL_TIMEOUT);
+  private final ManualScheduler scheduler = new ManualScheduler();
   private final Map<String, CompletableFuture<Void>> startedLoads = new LinkedHashMap<>();
 
   @Test
@@ -166,6 +169,7 @@ class PartStoreTest {
     assertThat(startedLoads).containsOnlyKeys("a", "b");
     requireNonNull(startedLoads.get("b"))
         .completeExceptionally(new StorageException("Injected outage", true));
+    scheduler.runFor(Duration.ZERO);
     assertThat(startedLoads).containsOnlyKeys("a", "b", "oversized");
     finishLoad("oversized");
     assertThat(startedLoads).containsKey("c");
@@ -177,23 +181,61 @@ class PartStoreTest {
         .forEach(key -> startLoad(key, 3, BULK));
     startLoad("plan", 3, INTERACTIVE);
     assertThat(startedLoads).containsOnlyKeys("bulk-1", "bulk-2", "bulk-3", "plan");
-    limiter.raisePriority("bulk-5");
+    limiter.raisePriority("bulk-5", scheduler);
+    scheduler.runFor(Duration.ZERO);
     finishLoad("bulk-1");
     assertThat(startedLoads).containsKey("bulk-5").doesNotContainKey("bulk-4");
   }
 
+  @Test
+  void givesAStalledScopeASeparateLimitUntilItsLoadsEnd() {
+    for (String key : List.of("a1", "a2", "b1", "c1")) {
+      startLoad(key.substring(0, 1), key, 9, LoadPriority.INTERACTIVE);
+    }
+    assertThat(startedLoads.keySet()).containsExactly("a1");
+
+    scheduler.runFor(LoadLimiter.READ_STALL_TIMEOUT);
+    assertThat(startedLoads.keySet()).containsExactly("a1", "b1");
+
+    finishLoad("a1");
+    finishLoad("a2");
+    startLoad("a", "a3", 9, LoadPriority.INTERACTIVE);
+    finishLoad("b1");
+    assertThat(startedLoads.keySet()).containsExactly("a1", "b1", "a2", "c1");
+  }
+
+  @Test
+  void keepsOneLimitForScopesWhoseLoadsSucceed() {
+    for (int index = 0; index < 6; index++) {
+      startLoad("a", "a" + index, 9, LoadPriority.BULK);
+    }
+    startLoad("b", "b", 9, LoadPriority.BULK);
+    for (int index = 0; index < 6; index++) {
+      scheduler.runFor(LoadLimiter.READ_STALL_TIMEOUT.dividedBy(2));
+      assertThat(startedLoads).doesNotContainKey("b");
+      finishLoad("a" + index);
+    }
+    assertThat(startedLoads).containsKey("b");
+  }
+
   private void startLoad(String key, long byteCount, LoadPriority priority) {
+    startLoad("catalog", key, byteCount, priority);
+  }
+
+  private void startLoad(String scope, String key, long byteCount, LoadPriority priority) {
     var unused =
         limiter.runLoad(
+            scope,
             key,
             byteCount,
             priority,
-            Runnable::run,
+            scheduler,
             urgency -> startedLoads.computeIfAbsent(key, absent -> new CompletableFuture<>()));
   }
 
   private void finishLoad(String key) {
     requireNonNull(startedLoads.get(key)).complete(null);
+    scheduler.runFor(Duration.ZERO);
   }
 
   private static void assertDamaged(CompletableFuture<?> result, String reason) {

@@ -19,7 +19,7 @@ import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 
 /** The catalogs of a process share the permits for the first loads of tables. */
-class ClosedCatalogPermitsTest {
+class CatalogPermitsTest {
   private static final int TIMEOUT_SECONDS = 5;
   private static final int PERMIT_COUNT =
       Math.toIntExact(
@@ -52,6 +52,24 @@ class ClosedCatalogPermitsTest {
             .withThrowableThat()
             .withMessageContaining("closed");
       }
+    } finally {
+      stalledResponse.completeExceptionally(new StorageException("The test has ended", false));
+    }
+  }
+
+  @Test
+  void loadsATableWhileTheStoreOfAnotherCatalogIsStalled() throws InterruptedException {
+    try (Catalog writer = openCatalog(store)) {
+      writer.createTable("events", TableDefinition.parseText("id bigint"));
+    }
+    try (Catalog reader = openCatalog(store);
+        Catalog stalled = openCatalog(createStalledStore())) {
+      for (int index = 0; index < 100 * PERMIT_COUNT; index++) {
+        var unused = stalled.getAsync().loadTable("t" + index);
+      }
+      freePermits.await();
+
+      assertThat(reader.getAsync().loadTable("events")).succeedsWithin(30, SECONDS);
     } finally {
       stalledResponse.completeExceptionally(new StorageException("The test has ended", false));
     }
