@@ -20,7 +20,8 @@ enum Preset {
       """),
   SMOKE(
       """
-      rows=40000 days=4 seconds=30 writers=6 writer-processes=1 upserters=2 upsert-rows=100
+      rows=40000 days=4 active-days=2 seconds=30
+      writers=6 writer-processes=1 upserters=2 upsert-rows=100
       jobs=merge,delete threads=2 plans-per-second=2 other-tables=4 active-tables=2
       """);
 

@@ -62,11 +62,11 @@ record ScenarioReport(
       Set.of(Job.Kind.JAVA_WRITER.getLabel(), Job.Kind.SPARK_STREAM.getLabel());
   private static final Set<String> UPSERT_GROUPS = Set.of(Job.Kind.UPSERT.getLabel());
 
-  /** The peak may grow by this share of the streams' batches in the last third. */
+  /** The peak may grow by this share of the new files in the last third. */
   private static final double MAX_FILE_GROWTH = 0.25;
 
   /** Compaction leaves this many small files in a partition, so less growth shows no backlog. */
-  private static final int UNCOMPACTED_FILES_PER_DAY = 20;
+  private static final int MIN_FILE_BACKLOG = 20;
 
   /** The data files that one engine's queries read, and their storage requests. */
   record QueryCost(
@@ -96,9 +96,12 @@ record ScenarioReport(
       violations.add("Calls failed or did not finish in groups=" + failedGroups);
     }
     List<Long> peaks = findPeakFileCounts(settings, run.start(), history, 3);
-    int uncompactedCount = UNCOMPACTED_FILES_PER_DAY * settings.streams().activeDayCount();
-    if (peaks.get(2) - peaks.get(1)
-        > Math.max(uncompactedCount, MAX_FILE_GROWTH * batches.size() / 3)) {
+    // Batches can share a file, and a batch that writes several files counts for only one.
+    double newFileCount =
+        Math.min(
+            batches.size() / 3.0,
+            (double) countNewFilesOfLastThird(settings, run.start(), history));
+    if (peaks.get(2) - peaks.get(1) > Math.max(MIN_FILE_BACKLOG, MAX_FILE_GROWTH * newFileCount)) {
       violations.add("Compaction fell behind: the thirds have peakFileCounts=" + peaks);
     }
     if (run.outages().stream()
@@ -193,6 +196,16 @@ record ScenarioReport(
 
   private static LatencySummary summarizeSamples(List<Sample> samples) {
     return LatencySummary.summarizeLatencies(samples.stream().map(Sample::latencyMs).toList());
+  }
+
+  private static long countNewFilesOfLastThird(
+      Settings settings, Instant start, List<Commit> history) {
+    long endMs = start.plus(settings.duration()).toEpochMilli();
+    long startMs = endMs - settings.duration().toMillis() / 3;
+    return history.stream()
+        .filter(commit -> commit.timestampMs() >= startMs && commit.timestampMs() < endMs)
+        .mapToLong(commit -> Math.max(0, commit.fileCountChange()))
+        .sum();
   }
 
   private static List<Long> findPeakFileCounts(

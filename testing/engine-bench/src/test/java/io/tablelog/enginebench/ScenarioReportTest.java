@@ -14,6 +14,7 @@ import io.tablelog.enginebench.workload.TestSettings;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ScenarioReportTest {
-  private final Settings settings =
+  private Settings settings =
       TestSettings.createSettings(10, UpsertApi.CHANGE_BATCH, Job.Kind.MERGE);
   private final List<Sample> samples = new ArrayList<>();
   private final List<Commit> history = new ArrayList<>();
@@ -31,10 +32,19 @@ class ScenarioReportTest {
   @BeforeEach
   void commitAllBatches() {
     for (Job job : settings.listJobs()) {
-      samples.add(
-          new Sample(
-              job.kind().getLabel(), job.getName(), 0, 1000L * job.index(), 100, null, null));
-      history.add(new Commit(job.index(), job.getName(), 0, 0, TestSettings.ROWS_PER_APPEND, 1));
+      for (long number = 0; number < job.getBatchCount(); number++) {
+        samples.add(
+            new Sample(
+                job.kind().getLabel(),
+                job.getName(),
+                number,
+                1000L * job.index(),
+                100,
+                null,
+                null));
+        long rowCount = job.countAppendedRows(number + 1) - job.countAppendedRows(number);
+        history.add(new Commit(history.size(), job.getName(), number, 0, rowCount, 1));
+      }
     }
   }
 
@@ -72,10 +82,65 @@ class ScenarioReportTest {
 
   @Test
   void rejectsAGrowingFileCount() {
-    history.add(new Commit(100, "", 0, 9000, 0, 40));
+    history.add(new Commit(100, "", 0, 9000, 0, 20));
     assertThat(createReport().valid()).isTrue();
     history.add(new Commit(101, "", 0, 9000, 0, 1));
     assertThat(createReport().violations()).singleElement().asString().contains("Compaction");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "29, false", "30, true"})
+  void comparesTheGrowthWithTheNewFilesIfBatchesShareFiles(
+      int compactedFileCount, boolean expectedValidity) {
+    settings = TestSettings.createSettings(3000, UpsertApi.CHANGE_BATCH);
+    samples.clear();
+    history.clear();
+    commitAllBatches();
+    // The last third has 700 batches, and only 120 new files.
+    for (int round = 0; round < 3; round++) {
+      history.add(new Commit(history.size(), "", 0, 2_500_000, 0, -compactedFileCount));
+      history.add(new Commit(history.size(), "", 0, 2_500_000, 0, 40));
+    }
+    assertThat(createReport().valid()).isEqualTo(expectedValidity);
+  }
+
+  @Test
+  void rejectsAJobThatNeverStarted() {
+    samples.removeIf(sample -> sample.group().equals("merge"));
+    history.removeIf(commit -> commit.writerId().startsWith("merge"));
+    assertThat(createReport().violations()).singleElement().asString().contains("job=merge");
+  }
+
+  @Test
+  void rejectsBatchesOfOneJobThatCommittedOutOfOrder() {
+    settings = TestSettings.createSettings(20, UpsertApi.CHANGE_BATCH);
+    samples.clear();
+    history.clear();
+    commitAllBatches();
+    Collections.swap(history, history.size() - 2, history.size() - 1);
+    assertThat(createReport().violations()).singleElement().asString().contains("job=upsert");
+  }
+
+  @Test
+  void rejectsMoreAppendedRowsThanAWriterHas() {
+    history.add(history.get(0));
+    assertThat(createReport().violations()).singleElement().asString().contains("job=java_writer");
+  }
+
+  @Test
+  void rejectsAQueryThatReadsAnOlderVersionThanItsPredecessor() {
+    List<DayTotals> states =
+        SerialExecution.executeHistory(settings.listJobs(), history).getHotDayStates();
+    addQuery("query_spark", 0, states.get(history.size()));
+    addQuery("query_trino", 1, states.get(0));
+    assertThat(createReport().valid()).isTrue();
+    addQuery("query_spark", 1, states.get(0));
+    assertThat(createReport().violations()).singleElement().asString().contains("older");
+  }
+
+  private void addQuery(String group, long number, DayTotals totals) {
+    Sample.QueryResult result = new Sample.QueryResult(totals, 1, 1);
+    samples.add(new Sample(group, group, number, number, 20_000, null, result));
   }
 
   @Test

@@ -1,10 +1,12 @@
 package io.tablelog.enginebench.check;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import io.tablelog.enginebench.worker.Sample;
 import io.tablelog.enginebench.workload.Job;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
@@ -28,8 +30,15 @@ public final class HistoryCheck {
       List<Commit> commits = commitsByJob.get(name);
       if (job.kind().isAppend()
           ? !hasAcknowledgedRows(job, calls, commits)
-          : !hasEachBatchOnce(calls, commits)) {
-        violations.add("The history lacks or repeats an acknowledged batch of job=" + name);
+          : !hasEachBatchOnceInOrder(calls, commits)) {
+        violations.add("The history lacks, repeats or reorders a batch of job=" + name);
+      }
+      // A Flink job has one sample for all of its batches.
+      long expectedCallCount = job.kind() == Job.Kind.FLINK_STREAM ? 1 : job.getBatchCount();
+      if (calls.size() < expectedCallCount) {
+        violations.add(
+            "Only callCount=%d of %d calls have a sample in job=%s"
+                .formatted(calls.size(), expectedCallCount, name));
       }
     }
     RowDigest expectedDigest = execution.computeDigest();
@@ -40,19 +49,21 @@ public final class HistoryCheck {
     return violations;
   }
 
-  /** A repeated append needs no check here, because the serial execution expects other rows. */
   private static boolean hasAcknowledgedRows(Job job, List<Sample> calls, List<Commit> commits) {
     long rowCount = commits.stream().mapToLong(Commit::addedRowCount).sum();
     long acknowledgedCount =
         calls.stream().allMatch(Sample::isSuccessful)
             ? job.getBatchCount()
             : calls.stream().filter(Sample::isSuccessful).count();
-    return rowCount >= job.countAppendedRows(acknowledgedCount);
+    // A Spark stream's source is unbounded, so it may commit further batches before it stops.
+    return rowCount >= job.countAppendedRows(acknowledgedCount)
+        && (job.kind() == Job.Kind.SPARK_STREAM
+            || rowCount <= job.countAppendedRows(job.getBatchCount()));
   }
 
-  private static boolean hasEachBatchOnce(List<Sample> calls, List<Commit> commits) {
+  private static boolean hasEachBatchOnceInOrder(List<Sample> calls, List<Commit> commits) {
     Set<Long> batchNumbers = Set.copyOf(commits.stream().map(Commit::batchNumber).toList());
-    return batchNumbers.size() == commits.size()
+    return Comparators.isInStrictOrder(commits, Comparator.comparingLong(Commit::batchNumber))
         && calls.stream()
             .filter(Sample::isSuccessful)
             .allMatch(call -> batchNumbers.contains(call.batchNumber()));

@@ -7,15 +7,17 @@ import io.tablelog.enginebench.workload.DayTotals;
 import io.tablelog.enginebench.workload.Job;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Compares the answers of dashboard queries with the versions of a serial execution.
  *
- * @param violations a message for each answer that is that of no version, or that lacks a batch
- *     which was acknowledged before the query was due
+ * @param violations a message for each answer that is that of no version, is older than the same
+ *     engine's previous answer, or lacks a batch which was acknowledged before the query was due
  * @param freshnessMs for each query beside the jobs, the time from when the oldest batch that its
  *     answer lacks was due until the answer arrived; infinite if there is no right answer
  */
@@ -30,7 +32,8 @@ public record QueryCheck(List<String> violations, List<Double> freshnessMs) {
       List<Sample> samples, List<Commit> history, SerialExecution execution) {
     Map<DayTotals, MissingBatches> versions =
         indexVersions(indexTimedBatches(samples), history, execution.getHotDayStates());
-    List<String> violations = new ArrayList<>();
+    List<String> violations =
+        new ArrayList<>(findNonMonotonicReads(samples, execution.getHotDayStates()));
     List<Double> freshnessMs = new ArrayList<>();
     for (Sample sample : samples) {
       double ageMs = Double.POSITIVE_INFINITY;
@@ -49,6 +52,26 @@ public record QueryCheck(List<String> violations, List<Double> freshnessMs) {
       }
     }
     return new QueryCheck(violations, freshnessMs);
+  }
+
+  /** Each engine runs one query at a time. Several versions can have equal totals. */
+  private static List<String> findNonMonotonicReads(List<Sample> samples, List<DayTotals> states) {
+    List<Sample> queries =
+        samples.stream()
+            .filter(sample -> sample.queryResult() != null)
+            .sorted(Comparator.comparingLong(Sample::batchNumber))
+            .toList();
+    Map<String, Integer> minIndexByJob = new HashMap<>();
+    List<String> violations = new ArrayList<>();
+    for (Sample query : queries) {
+      DayTotals totals = Objects.requireNonNull(query.queryResult()).totals();
+      int firstIndex = states.indexOf(totals);
+      int minIndex = minIndexByJob.merge(query.jobName(), firstIndex, Math::max);
+      if (firstIndex >= 0 && states.lastIndexOf(totals) < minIndex) {
+        violations.add("A query read an older version than its predecessor: " + query);
+      }
+    }
+    return violations;
   }
 
   private static Table<String, Long, Sample> indexTimedBatches(List<Sample> samples) {

@@ -4,6 +4,7 @@ import io.tablelog.enginebench.worker.Recorder;
 import io.tablelog.enginebench.workload.Job;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.concurrent.TimeoutException;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
@@ -38,13 +39,16 @@ record SparkStream(SparkTable table, Job job, String checkpointLocation) {
     recorder.declareBatches(job);
     recorder.waitUntil(job.getPhase());
     long finishedCount = 0;
+    // recentProgress keeps only the last 100 batches.
+    StreamingQueryProgress firstProgress = null;
     try {
       StreamingQuery query = startQuery();
       while (finishedCount < job.getBatchCount() && !query.awaitTermination(POLL_INTERVAL_MS)) {
         for (StreamingQueryProgress progress : query.recentProgress()) {
           Long latencyMs = progress.durationMs().get("addBatch");
           if (latencyMs != null && progress.batchId() == finishedCount) {
-            long delayMs = computeDelayMs(query.recentProgress()[0], progress);
+            firstProgress = Objects.requireNonNullElse(firstProgress, progress);
+            long delayMs = computeDelayMs(firstProgress, progress);
             recorder.recordBatch(job, finishedCount++, (double) (delayMs + latencyMs), null);
           }
         }
