@@ -80,18 +80,15 @@ final class PartitioningTest extends WarehouseTest {
   @MethodSource("listSeeds")
   void matchesAListOfRows(int seed) {
     random = new Random(new SplittableRandom(seed).nextLong());
-    Table table =
-        createTable(
-            "id int, ts timestamp, tag string",
-            PartitionSpec.splitTerms(chooseElement(PARTITIONINGS)).toArray(String[]::new));
+    Table table = createPartitionedTable();
     TableDefinition firstDefinition = table.getDefinition();
     List<Row> model = new ArrayList<>();
     Map<Long, List<Row>> history = new LinkedHashMap<>();
-    for (int step = 0; step < 40; step++) {
+    for (int step = 0; step < 54; step++) {
       history.put(table.getSnapshot().getVersion(), List.copyOf(model));
       Condition condition = chooseCondition();
       List<Row> rows = IntStream.range(0, 6).mapToObj(index -> generateRow(nextId++)).toList();
-      switch (random.nextInt(12)) {
+      switch (random.nextInt(16)) {
         case 0, 1 -> table.alterTable(SchemaChange.setPartitioning(chooseElement(PARTITIONINGS)));
         case 2 -> {
           engine.deleteRows(table, condition.sql()).commitWithoutBatchId();
@@ -134,18 +131,49 @@ final class PartitioningTest extends WarehouseTest {
         }
         case 8 -> {
           // A stream that has not read the definition since the table's creation.
-          try (TableWrite write = table.beginAppend();
-              TableWriter writer =
-                  new TableWriter(
-                      firstDefinition,
-                      table.getObjectStore(),
-                      write.getFileAllocator()::allocatePath,
-                      WriterOptions.DEFAULT)) {
-            rows.forEach(row -> writer.writeRow(row.toList().toArray()));
-            write.addFiles(writer.finishFiles());
+          try (TableWrite write = uploadRows(table, firstDefinition, rows)) {
             write.commitWithoutBatchId();
           }
           model.addAll(rows);
+        }
+        case 9 -> {
+          // A writer stops after its upload, and is rerun under another specification.
+          BatchId batch = BatchId.of("writer", step);
+          try (TableWrite original = uploadRows(table, table.getDefinition(), rows)) {
+            table.alterTable(SchemaChange.setPartitioning(chooseElement(PARTITIONINGS)));
+            try (TableWrite rerun = uploadRows(table, table.getSnapshot().getDefinition(), rows)) {
+              rerun.commitBatch(batch);
+            }
+            if (random.nextBoolean()) {
+              original.commitBatch(batch);
+            }
+          }
+          model.addAll(rows);
+        }
+        case 10 -> {
+          // An upload under a new specification commits after a restore of an earlier version.
+          long version = chooseElement(List.copyOf(history.keySet()));
+          table.alterTable(SchemaChange.setPartitioning(chooseElement(PARTITIONINGS)));
+          try (TableWrite write = uploadRows(table, table.getSnapshot().getDefinition(), rows)) {
+            table.restoreVersion(version);
+            write.commitWithoutBatchId();
+          }
+          model = new ArrayList<>(history.get(version));
+          model.addAll(rows);
+        }
+        case 11 -> {
+          // The next table of that name reuses the specification ids. Most runs keep their table.
+          if (random.nextInt(4) == 0) {
+            assertThat(table.verifyTable().problems()).isEmpty();
+            try (TableWrite write = uploadRows(table, firstDefinition, rows)) {
+              catalog.dropTable("t");
+              table = createPartitionedTable();
+              assertThatThrownBy(write::commitWithoutBatchId).hasMessageContaining("dropped");
+            }
+            firstDefinition = table.getDefinition();
+            model.clear();
+            history.clear();
+          }
         }
         default -> {
           for (int attempt = 0; attempt < 2; attempt++) {
@@ -285,6 +313,27 @@ final class PartitioningTest extends WarehouseTest {
     assertThatThrownBy(() -> engine.importFiles(table, location).commitWithoutBatchId())
         .hasMessageContaining("append the files instead");
     assertThat(table.getSnapshot().getVersion()).isEqualTo(2);
+  }
+
+  private Table createPartitionedTable() {
+    return createTable(
+        "id int, ts timestamp, tag string",
+        PartitionSpec.splitTerms(chooseElement(PARTITIONINGS)).toArray(String[]::new));
+  }
+
+  /** Returns an uncommitted append of {@code rows}, partitioned as in {@code definition}. */
+  private static TableWrite uploadRows(Table table, TableDefinition definition, List<Row> rows) {
+    TableWrite write = table.beginAppend();
+    try (TableWriter writer =
+        new TableWriter(
+            definition,
+            table.getObjectStore(),
+            write.getFileAllocator()::allocatePath,
+            WriterOptions.DEFAULT)) {
+      rows.forEach(row -> writer.writeRow(row.toList().toArray()));
+      write.addFiles(writer.finishFiles());
+    }
+    return write;
   }
 
   private Row generateRow(int id) {
