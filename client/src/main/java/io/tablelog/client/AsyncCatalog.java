@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.MapMaker;
+import io.tablelog.core.catalog.CatalogLog;
 import io.tablelog.core.cleanup.Cleaner;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
@@ -63,6 +64,7 @@ public final class AsyncCatalog {
   private final PartCache partCache;
   private final String cacheScope;
   private final PlanCache plans;
+  private final CatalogLog log;
 
   /** By table name, the highest version that a handle has seen, for as long as one is reachable. */
   private final ConcurrentMap<String, AtomicLong> highestVersions =
@@ -99,6 +101,7 @@ public final class AsyncCatalog {
     this.plans = new PlanCache(scheduler);
     this.scheduler = scheduler;
     this.warehouse = new HedgingObjectStore(warehouse, scheduler);
+    this.log = new CatalogLog(this.warehouse, scheduler);
     this.router = router;
     this.settings = settings;
 
@@ -169,6 +172,15 @@ public final class AsyncCatalog {
                         names.isEmpty()
                             ? checkAuthentication().thenApply(unused -> names)
                             : completedFuture(names)));
+  }
+
+  /** Yields the sorted directories that may hold a table, dropped ones included. Opens none. */
+  public CompletableFuture<List<String>> listTableDirectories() {
+    return Failures.callTranslated(this::listDirectories);
+  }
+
+  CatalogLog getCatalogLog() {
+    return log;
   }
 
   public CompletableFuture<Committed> dropTable(String name) {
@@ -316,7 +328,7 @@ public final class AsyncCatalog {
   }
 
   private CompletableFuture<List<String>> listDirectories() {
-    CompletableFuture<List<String>> names = warehouse.listDirectories("").copy();
+    CompletableFuture<List<String>> names = log.listTableDirectories();
     Scheduler.Cancellable deadline =
         scheduler.scheduleTask(
             settings.requestTimeout(),

@@ -1,5 +1,6 @@
 package io.tablelog.core.engine;
 
+import io.tablelog.core.catalog.CatalogLog;
 import io.tablelog.core.part.PartCache;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.HedgingObjectStore;
@@ -24,6 +25,7 @@ public final class EnginePool implements TableService {
   private final HedgingObjectStore store;
   private final EngineMemory memory;
   private final EngineResources resources;
+  private final CatalogLog catalogLog;
   private final Map<String, TableEngine> engines = new ConcurrentSkipListMap<>();
   private Scheduler.@Nullable Cancellable evictionTimer;
 
@@ -56,16 +58,17 @@ public final class EnginePool implements TableService {
       ObjectStore warehouse, Scheduler scheduler, EngineSettings settings, EngineMemory memory) {
     this.store = HedgingObjectStore.createUnordered(warehouse, scheduler);
     this.memory = memory;
+    this.catalogLog = new CatalogLog(store, scheduler);
     this.resources = EngineResources.createResources(settings, scheduler, memory);
   }
 
-  /** Returns the engine of {@code table}, which need not exist. Does no I/O. */
+  /** Returns the engine of the directory {@code table}, which need not exist. Does no I/O. */
   public TableEngine getEngine(String table) {
     TableEngine engine = engines.get(table);
-    return engine != null ? engine : addEngine(TableNames.validateName(table));
+    return engine != null ? engine : addEngine(TableNames.validateDirectory(table));
   }
 
-  /** Returns the engines in memory, by table name. */
+  /** Returns the engines in memory, by directory. */
   public List<TableEngine> listEngines() {
     return List.copyOf(engines.values());
   }
@@ -73,6 +76,10 @@ public final class EnginePool implements TableService {
   /** Returns the warehouse's store, with retries and hedging. */
   public ObjectStore getStore() {
     return store;
+  }
+
+  public CatalogLog getCatalogLog() {
+    return catalogLog;
   }
 
   public PartCache getPartCache() {

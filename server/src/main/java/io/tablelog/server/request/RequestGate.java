@@ -100,7 +100,7 @@ public final class RequestGate {
   private void checkAccess(Caller caller, String table, Right right) {
     readiness.checkReady();
     try {
-      TableNames.validateName(table);
+      TableNames.validateDirectory(table);
     } catch (IllegalArgumentException invalid) {
       throw new ServiceException(Code.INVALID_REQUEST, String.valueOf(invalid.getMessage()));
     }
