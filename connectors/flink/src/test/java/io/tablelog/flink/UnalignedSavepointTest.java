@@ -1,0 +1,32 @@
+package io.tablelog.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tablelog.testing.KnownBugs;
+import java.io.File;
+import org.apache.flink.core.fs.Path;
+import org.apache.flink.util.FileUtils;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The connector of commit 9b1592aa stored the fixture for a {@link SequenceJob} without periodic
+ * checkpoints. The source emitted the barrier after id 9. One of two subtasks between the source
+ * and the sink delayed it, so later ids reached the sink's pending files through the other.
+ */
+@Tag("slow")
+class UnalignedSavepointTest extends FlinkFixture {
+  private static final Path FIXTURE =
+      Path.fromLocalFile(new File("src/test/fixtures/state-version-2/unaligned"));
+
+  @Test
+  void writesEachRowOnceAfterARestore() throws Exception {
+    FileUtils.copy(new Path(FIXTURE, "t"), new Path(getWarehouse(), "t"), false);
+
+    SequenceJobFixture.finishFromSavepoint(createSink(), new Path(FIXTURE, "savepoint").toString());
+
+    KnownBugs.expectFailure(
+        "flink-old-unaligned-savepoint-doubles-rows", () -> assertIdsBelow(SequenceJob.ROW_COUNT));
+    assertThat(queryTable("t", "count(DISTINCT id)")).containsExactly("" + SequenceJob.ROW_COUNT);
+  }
+}
