@@ -30,6 +30,10 @@
     </dependency>
     <dependency>
       <groupId>io.tablelog</groupId>
+      <artifactId>tablelog-sequencer</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tablelog</groupId>
       <artifactId>tablelog-iceberg</artifactId>
     </dependency>
     <dependency>

@@ -20,6 +20,7 @@ import io.tablelog.cli.rows.PurgeCommand;
 import io.tablelog.cli.rows.QueryCommand;
 import io.tablelog.cli.rows.UpdateCommand;
 import io.tablelog.cli.rows.UpsertCommand;
+import io.tablelog.cli.server.SequencerCommand;
 import io.tablelog.cli.server.ServerCommand;
 import io.tablelog.cli.table.AlterCommand;
 import io.tablelog.cli.table.ChangesCommand;
@@ -116,7 +117,8 @@ public final class Main implements Invocation {
           VerifyCommand.class,
           RepairCommand.class,
           DoctorCommand.class,
-          ServerCommand.class);
+          ServerCommand.class,
+          SequencerCommand.class);
 
   @Mixin private final GlobalOptions options;
   private final Console console;

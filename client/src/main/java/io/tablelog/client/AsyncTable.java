@@ -323,6 +323,14 @@ public final class AsyncTable {
     return getSnapshot(Duration.ZERO).thenAccept(head -> {});
   }
 
+  TableSession getSession() {
+    return session;
+  }
+
+  RotatingLease createRotatingLease() {
+    return new RotatingLease(leases, session.getLeaseTarget(), getLeaseTimeout());
+  }
+
   BatchId generateBatchId() {
     return BatchId.generateBatchId(session.getScheduler().createUniqueId(), 0);
   }

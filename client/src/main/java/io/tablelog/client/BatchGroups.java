@@ -14,6 +14,20 @@ public final class BatchGroups {
     return BatchId.generateBatchId(uniqueName, batchNumber);
   }
 
+  /** Loads the table that a client's batch names, or fails if it has been dropped. */
+  public static CompletableFuture<Table> loadTable(Catalog catalog, String name, long incarnation) {
+    return catalog
+        .getAsync()
+        .loadTable(name)
+        .thenApply(
+            table -> {
+              if (table.getIncarnation() != incarnation) {
+                throw table.getSession().createDroppedException();
+              }
+              return new Table(table, catalog);
+            });
+  }
+
   /** Withdraws files of {@code append}, such as those of a group that was refused. */
   public static void cancelAdditions(Append append, Collection<DataFile> files) {
     append.cancelAdditions(files);

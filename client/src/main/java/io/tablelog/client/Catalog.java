@@ -27,6 +27,7 @@ public final class Catalog implements AutoCloseable {
   private final AsyncCatalog catalog;
   private final LocalEngines engines;
   private final Map<String, String> environment;
+  private final SequencerClient sequencers;
   private final Runnable closeResources;
   private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -34,7 +35,9 @@ public final class Catalog implements AutoCloseable {
       AsyncCatalog catalog,
       LocalEngines engines,
       Map<String, String> environment,
+      SequencerClient sequencers,
       Runnable closeResources) {
+    this.sequencers = sequencers;
     this.catalog = catalog;
     this.engines = engines;
     this.environment = environment;
@@ -206,8 +209,13 @@ public final class Catalog implements AutoCloseable {
     if (closed.compareAndSet(false, true)) {
       Blocking.awaitRelease(catalog.close());
       engines.close();
+      sequencers.close();
       closeResources.run();
     }
+  }
+
+  SequencerClient getSequencers() {
+    return sequencers;
   }
 
   TableEngine getEngine(String name) {

@@ -13,6 +13,7 @@ import io.tablelog.core.runtime.HedgingObjectStore;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.state.LeaseHolders;
+import io.tablelog.protocol.BatchConnection;
 import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.protocol.GrpcConnection;
 import io.tablelog.protocol.Wire;
@@ -167,14 +168,11 @@ public final class CatalogBuilder {
     ClientSettings settings = new ClientSettings(label, holder, leaseTimeout, requestTimeout);
     ObjectStore store = openStore();
     Map<String, GrpcConnection> connections = new LinkedHashMap<>();
+    Map<String, BatchConnection> batchConnections = new LinkedHashMap<>();
     for (String server : servers) {
-      connections.put(
-          server,
-          new GrpcConnection(
-              server,
-              Wire.identifyWarehouse(store),
-              getSecurity(),
-              MoreExecutors.directExecutor()));
+      connections.put(server, createConnection(server, store));
+      batchConnections.put(
+          server, new BatchConnection(server, createConnection(server, store), clientScheduler));
     }
 
     boolean ownsStore = objectStore == null;
@@ -196,6 +194,7 @@ public final class CatalogBuilder {
         new AsyncCatalog(clientScheduler, store, router, settings),
         engines,
         environment,
+        new SequencerClient(batchConnections, requestTimeout),
         () -> {
           for (GrpcConnection connection : connections.values()) {
             connection.close();
@@ -204,6 +203,11 @@ public final class CatalogBuilder {
             store.close();
           }
         });
+  }
+
+  private GrpcConnection createConnection(String server, ObjectStore store) {
+    return new GrpcConnection(
+        server, Wire.identifyWarehouse(store), getSecurity(), MoreExecutors.directExecutor());
   }
 
   private ServerRouter createRouter(

@@ -30,6 +30,12 @@ public final class GroupedBatch {
             .setOperation(operation));
   }
 
+  /** Validates and returns the member that a request to a sequencer describes. */
+  public static GroupedBatch fromProto(GroupMember member) {
+    var unused = BatchId.fromMember(member);
+    return new GroupedBatch(member.toBuilder());
+  }
+
   /** Commits only after {@code predecessor}, which may be an earlier member of the group. */
   public GroupedBatch withPredecessor(PreviousBatch predecessor) {
     return new GroupedBatch(proto.toBuilder().setPredecessor(predecessor.toProto()));

@@ -54,6 +54,7 @@ class LeaseOwnershipTest extends DirectModeFixture {
                   "test", Duration.ofHours(1), ClientSettings.DEFAULT_REQUEST_TIMEOUT)),
           new LocalEngines(store, SystemScheduler.getInstance(), /* hasServers= */ false),
           Map.of(),
+          new SequencerClient(Map.of(), ClientSettings.DEFAULT_REQUEST_TIMEOUT),
           () -> {});
   private final Table gatedTable = gatedCatalog.loadTable("tags");
 

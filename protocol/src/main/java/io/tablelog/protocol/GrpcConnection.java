@@ -191,6 +191,16 @@ public final class GrpcConnection implements ServerConnection, TableBackend, Aut
                     : Optional.empty());
   }
 
+  /** Sends a batch to a server or to a sequencer. */
+  CompletableFuture<BatchResponse> submitBatch(BatchRequest request, RequestContext context) {
+    return sendCall(
+        commitChannel,
+        SequencingGrpc.getSubmitMethod(),
+        request,
+        createHeaders(request.getTable()),
+        context);
+  }
+
   /** Asks the server to stand by for {@code table}. */
   public CompletableFuture<Void> followTable(String table, Duration timeout) {
     return sendCall(

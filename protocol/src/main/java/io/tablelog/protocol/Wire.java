@@ -20,6 +20,9 @@ public final class Wire {
   /** The largest request. Long file lists are staged in storage, and do not count. */
   public static final int MAX_REQUEST_BYTE_COUNT = 4 << 20;
 
+  /** The limit on the values of a batch for a server's sequencer. A larger one would stall it. */
+  public static final int MAX_BATCH_VALUE_BYTE_COUNT = 32 << 20;
+
   /** The header that carries {@link #BEARER_PREFIX} and the token. */
   public static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);

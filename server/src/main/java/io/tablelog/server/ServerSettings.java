@@ -28,6 +28,8 @@ public record ServerSettings(
     Optional<String> advertisedAddress,
     Optional<CleanupSchedule> cleanup,
     List<String> workerCommand,
+    List<String> sequencerCommand,
+    Optional<String> sequencerAddress,
     long cacheByteCount,
     ServerLimits limits,
     Optional<TlsFiles> tls,
@@ -94,6 +96,8 @@ public record ServerSettings(
     private Optional<String> advertisedAddress = Optional.empty();
     private Optional<CleanupSchedule> cleanup = Optional.of(CleanupSchedule.DEFAULT);
     private List<String> workerCommand = List.of();
+    private List<String> sequencerCommand = List.of();
+    private Optional<String> sequencerAddress = Optional.empty();
     private long cacheByteCount = Runtime.getRuntime().maxMemory() / 2;
     private ServerLimits limits = ServerLimits.computeDefaults();
     private Optional<TlsFiles> tls = Optional.empty();
@@ -169,6 +173,20 @@ public record ServerSettings(
       return this;
     }
 
+    /** Sets the command of a supervised sequencer. By default, the server starts none. */
+    @CanIgnoreReturnValue
+    public Builder setSequencerCommand(List<String> sequencerCommand) {
+      this.sequencerCommand = List.copyOf(sequencerCommand);
+      return this;
+    }
+
+    /** Forwards batches to the sequencer at {@code HOST:PORT} instead of starting one. */
+    @CanIgnoreReturnValue
+    public Builder setSequencerAddress(String sequencerAddress) {
+      this.sequencerAddress = Optional.of(sequencerAddress);
+      return this;
+    }
+
     /** Sets the memory for file indexes and log objects. The default is half of the heap. */
     @CanIgnoreReturnValue
     public Builder setCacheByteCount(long cacheByteCount) {
@@ -230,6 +248,8 @@ public record ServerSettings(
           advertisedAddress,
           cleanup,
           workerCommand,
+          sequencerCommand,
+          sequencerAddress,
           cacheByteCount,
           limits,
           tls,

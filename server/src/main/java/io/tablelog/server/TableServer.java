@@ -7,6 +7,7 @@ import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.iceberg.IcebergCatalog;
 import io.tablelog.maintenance.WorkerSupervisor;
+import io.tablelog.protocol.BatchRequest;
 import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.protocol.GrpcConnection;
 import io.tablelog.protocol.Wire;
@@ -29,6 +30,10 @@ import io.tablelog.server.request.RecordCommitter;
 import io.tablelog.server.request.RequestGate;
 import io.tablelog.server.request.ResourceCheck;
 import io.tablelog.server.rpc.RpcListener;
+import io.tablelog.server.sequencing.BatchForwarder;
+import io.tablelog.server.sequencing.ChildSequencer;
+import io.tablelog.server.sequencing.RemoteSequencer;
+import io.tablelog.server.sequencing.SequencerEndpoint;
 import io.tablelog.server.status.StatusEndpoint;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.s3.ObjectStores;
@@ -132,9 +137,17 @@ public final class TableServer implements AutoCloseable {
     http.addDefaultEndpoint(
         "", new StatusEndpoint(pool, metrics, address, getMembers(), startCleanup()));
     startIcebergCatalog(peers, gate);
+    WorkerProcess children = new WorkerProcess(settings, getMembers(), this::pingOwnAddress);
+    BatchForwarder forwarder =
+        new BatchForwarder(
+            gate,
+            createSequencer(() -> children.createSequencerBuilder(policy.get())),
+            metrics,
+            scheduler);
     http.startServing();
+    rpc.serveBatches(gate.getAdmission(), BatchRequest::getSerializedSize, forwarder::submitBatch);
     rpc.startServing(gate, standby::followTable);
-    superviseWorker(policy);
+    superviseWorker(() -> children.createBuilder(policy.get()));
   }
 
   /**
@@ -254,13 +267,16 @@ public final class TableServer implements AutoCloseable {
   }
 
   private GrpcConnection connectMember(String member) {
+    return new GrpcConnection(
+        member, Wire.identifyWarehouse(pool.getStore()), getPeerSecurity(), scheduler);
+  }
+
+  private ConnectionSecurity getPeerSecurity() {
     ConnectionSecurity configured = settings.peerSecurity();
-    ConnectionSecurity security =
-        new ConnectionSecurity(
-            configured.token(),
-            configured.usesTls().or(() -> Optional.of(settings.tls().isPresent())),
-            configured.trustedCertificates());
-    return new GrpcConnection(member, Wire.identifyWarehouse(pool.getStore()), security, scheduler);
+    return new ConnectionSecurity(
+        configured.token(),
+        configured.usesTls().or(() -> Optional.of(settings.tls().isPresent())),
+        configured.trustedCertificates());
   }
 
   private void pingOwnAddress() {
@@ -293,12 +309,36 @@ public final class TableServer implements AutoCloseable {
     return cleanup::computeLagSeconds;
   }
 
-  private void superviseWorker(Supplier<AccessPolicy> policy) {
+  private Optional<SequencerEndpoint> createSequencer(Supplier<ProcessBuilder> createBuilder) {
+    String warehouse = Wire.identifyWarehouse(pool.getStore());
+    SequencerEndpoint sequencer;
+    if (settings.sequencerAddress().isPresent()) {
+      sequencer =
+          new RemoteSequencer(
+              settings.sequencerAddress().get(),
+              warehouse,
+              getPeerSecurity(),
+              settings.environment(),
+              scheduler);
+    } else if (!settings.sequencerCommand().isEmpty()) {
+      ChildSequencer child = new ChildSequencer(createBuilder, warehouse, scheduler);
+      metrics.addGauge(
+          "tablelog_sequencer_starts",
+          "The sequencer processes that this server has started.",
+          child::getStartCount);
+      sequencer = child;
+    } else {
+      return Optional.empty();
+    }
+    closeSteps.push(sequencer::close);
+    return Optional.of(sequencer);
+  }
+
+  private void superviseWorker(Supplier<ProcessBuilder> createBuilder) {
     if (!settings.workerCommand().isEmpty()) {
-      WorkerProcess worker = new WorkerProcess(settings, getMembers(), this::pingOwnAddress);
+
       WorkerSupervisor supervisor =
-          new WorkerSupervisor(
-              () -> worker.createBuilder(policy.get()), WorkerSupervisor.Timeouts.DEFAULT);
+          new WorkerSupervisor(createBuilder, WorkerSupervisor.Timeouts.DEFAULT);
       closeSteps.push(supervisor::close);
       WorkerMetrics.registerMetrics(supervisor, metrics);
     }

@@ -1,6 +1,7 @@
 package io.tablelog.server;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.RateLimiter;
 import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.Right;
 import io.tablelog.protocol.ConnectionSecurity;
@@ -12,9 +13,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Configures the process of a server's maintenance worker. The worker is a client of the members,
- * which enforce the rights of the server's own token. It commits directly, with the server's access
- * to the store, only if they would not serve it and no token limits it. Thread-safe.
+ * Configures the processes of a server's maintenance worker and sequencer. The worker is a client
+ * of the members, which enforce the rights of the server's own token. It commits directly, with the
+ * server's access to the store, only if they would not serve it and no token limits it.
+ * Thread-safe.
  */
 final class WorkerProcess {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerProcess.class);
@@ -23,9 +25,11 @@ final class WorkerProcess {
   private final List<String> members;
   private final Runnable pingOwnAddress;
   private final AtomicBoolean hasWarnedOfMissingToken = new AtomicBoolean();
+  private final AtomicBoolean hasWarnedOfDirectSequencer = new AtomicBoolean();
+  private final RateLimiter connectionAttempts = RateLimiter.create(1.0 / 30);
 
   /** Stays true, so that an overloaded server's worker does not start to compete with it. */
-  private volatile boolean hasConnected;
+  private boolean hasConnected;
 
   /** {@code pingOwnAddress} connects to the server as its worker would, and throws on failure. */
   WorkerProcess(ServerSettings settings, List<String> members, Runnable pingOwnAddress) {
@@ -39,7 +43,7 @@ final class WorkerProcess {
     boolean mayWrite =
         policy
             .authenticateToken(security.token().orElse(null))
-            .filter(WorkerProcess::mayWriteAllTables)
+            .filter(caller -> hasRightOnAllTables(caller, Right.WRITE))
             .isPresent();
     boolean isRestricted = security.token().isPresent() && !mayWrite;
     if (isRestricted) {
@@ -49,13 +53,33 @@ final class WorkerProcess {
       LOG.warn(
           "TABLELOG_TOKEN is not set, so the maintenance worker commits directly, without a principal");
     }
-    ProcessBuilder builder = new ProcessBuilder(settings.workerCommand());
+    return createBuilder(settings.workerCommand(), isRestricted || (mayWrite && canConnect()));
+  }
+
+  /**
+   * A sequencer commits in the names of writers whose rights the server has checked. The members
+   * allow that only with the admin right, so without it, the sequencer commits directly.
+   */
+  ProcessBuilder createSequencerBuilder(AccessPolicy policy) {
+    boolean isAdmin =
+        policy
+            .authenticateToken(settings.peerSecurity().token().orElse(null))
+            .filter(caller -> hasRightOnAllTables(caller, Right.ADMIN))
+            .isPresent();
+    if (!isAdmin && !hasWarnedOfDirectSequencer.getAndSet(true)) {
+      LOG.warn(
+          "This server has no TABLELOG_TOKEN with the admin right on all tables, so its sequencer commits directly, which is slower");
+    }
+    return createBuilder(settings.sequencerCommand(), isAdmin && canConnect());
+  }
+
+  private ProcessBuilder createBuilder(List<String> command, boolean usesServers) {
+    ConnectionSecurity security = settings.peerSecurity();
+    ProcessBuilder builder = new ProcessBuilder(command);
     Map<String, String> environment = builder.environment();
     environment.putAll(settings.environment());
     environment.put("TABLELOG_WAREHOUSE", settings.warehouse());
-    environment.put(
-        "TABLELOG_SERVERS",
-        isRestricted || (mayWrite && canConnect()) ? String.join(",", members) : "");
+    environment.put("TABLELOG_SERVERS", usesServers ? String.join(",", members) : "");
     environment.put(
         "TABLELOG_TLS", security.usesTls().orElse(settings.tls().isPresent()).toString());
     security.token().ifPresent(token -> environment.put("TABLELOG_TOKEN", token));
@@ -65,22 +89,22 @@ final class WorkerProcess {
     return builder;
   }
 
-  private boolean canConnect() {
-    if (!hasConnected) {
+  private synchronized boolean canConnect() {
+    if (!hasConnected && connectionAttempts.tryAcquire()) {
       try {
         pingOwnAddress.run();
         hasConnected = true;
       } catch (RuntimeException e) {
         LOG.warn(
-            "The maintenance worker commits directly, because this server cannot connect to its own address; check --advertised-address and TABLELOG_CA_FILE: {}",
+            "The maintenance worker and the sequencer commit directly, because this server cannot connect to its own address; check --advertised-address and TABLELOG_CA_FILE: {}",
             Throwables.getRootCause(e).getMessage());
       }
     }
     return hasConnected;
   }
 
-  private static boolean mayWriteAllTables(Caller caller) {
+  private static boolean hasRightOnAllTables(Caller caller, Right right) {
     return caller.rights().containsKey(Caller.ALL_TABLES)
-        && caller.rights().keySet().stream().allMatch(table -> caller.hasRight(table, Right.WRITE));
+        && caller.rights().keySet().stream().allMatch(table -> caller.hasRight(table, right));
   }
 }

@@ -120,6 +120,18 @@ public final class ServerCommand extends BaseCommand {
   private List<String> workerJavaOptions = List.of();
 
   @Option(
+      names = "--sequencer",
+      paramLabel = "HOST:PORT",
+      description = "A separate sequencer for upserts (default: a child process).")
+  private @Nullable String sequencerAddress;
+
+  @Option(
+      names = "--sequencer-java-option",
+      paramLabel = "OPTION",
+      description = "For the JVM of the child sequencer. Repeatable.")
+  private List<String> sequencerJavaOptions = List.of();
+
+  @Option(
       names = "--cache-size",
       paramLabel = "SIZE",
       description = "Memory for file indexes, such as 4GiB (default: half of the heap).")
@@ -187,6 +199,7 @@ public final class ServerCommand extends BaseCommand {
                     : Optional.of(new CleanupSchedule(cleanupInterval, retention)))
             .setWorkerCommand(
                 noMaintenance ? List.of() : WorkerCommandLine.buildCommand(workerJavaOptions))
+            .setSequencerCommand(WorkerCommandLine.buildSequencerCommand(sequencerJavaOptions))
             .setLimits(
                 new ServerLimits(
                     defaults.maxPendingCount(), defaults.maxBufferedByteCount(), maxRequestRate))
@@ -197,6 +210,10 @@ public final class ServerCommand extends BaseCommand {
     checkArgument(
         !noMaintenance || workerJavaOptions.isEmpty(),
         "--worker-java-option cannot be used with --no-maintenance");
+    checkArgument(
+        sequencerAddress == null || sequencerJavaOptions.isEmpty(),
+        "--sequencer-java-option cannot be used with --sequencer");
+    Optional.ofNullable(sequencerAddress).ifPresent(settings::setSequencerAddress);
     if (certificateChain != null && privateKey != null) {
       settings.setTls(new TlsFiles(certificateChain, privateKey));
     }

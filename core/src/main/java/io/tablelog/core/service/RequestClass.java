@@ -13,6 +13,10 @@ public enum RequestClass {
    */
   RENEWAL,
   COMMIT,
+
+  /** Rows for a sequencer. */
+  BATCH,
+
   READ,
   /** A read whose computation or result has turned out to be large. */
   SCAN;

@@ -104,6 +104,10 @@ public final class ChangeBatchBuilder {
     return new ChangeBatch(definition, rows, columnSets, operations.build());
   }
 
+  long getByteCount() {
+    return rows.getByteCount();
+  }
+
   private void appendRow(@Nullable Object[] row, IntPredicate isNamed) {
     checkUsable();
     checkArgument(

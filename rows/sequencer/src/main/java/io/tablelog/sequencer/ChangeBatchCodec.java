@@ -71,6 +71,12 @@ final class ChangeBatchCodec {
 
   /** Decodes a batch with the columns of {@code target}, or with its own if that is null. */
   static ChangeBatch decodeBatch(byte[] bytes, @Nullable TableDefinition target) {
+    return decodeBatch(bytes, target, ChangeBatch.MAX_BYTE_COUNT);
+  }
+
+  /** Like the other form, but fails as soon as the values exceed {@code maxByteCount}. */
+  static ChangeBatch decodeBatch(
+      byte[] bytes, @Nullable TableDefinition target, long maxByteCount) {
     CodedInputStream input = CodedInputStream.newInstance(bytes);
     try {
       int version = input.readUInt32();
@@ -102,6 +108,10 @@ final class ChangeBatchCodec {
                 } else {
                   builder.addUpsert(values, columnSets.get(operation));
                 }
+                checkArgument(
+                    builder.getByteCount() <= maxByteCount,
+                    "The change batch exceeds maxByteCount=%s",
+                    maxByteCount);
               });
       return builder.build();
     } catch (IOException | DamagedObjectException | IndexOutOfBoundsException e) {

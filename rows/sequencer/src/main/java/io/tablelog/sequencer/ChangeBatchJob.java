@@ -12,6 +12,7 @@ import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.sequencer.index.HashKeyIndex;
 import io.tablelog.sequencer.index.IndexMemory;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,9 @@ public final class ChangeBatchJob extends TableJob {
    * Creates a job that does nothing until it is committed.
    *
    * @param environment has the {@code AWS_*} variables for imported files
-   * @param ownWriterOptions null to use the process's sequencer. Otherwise the job runs one that
-   *     ends with it, which suits a process that commits once and exits.
+   * @param ownWriterOptions null to use the process's sequencer if no server takes the batch.
+   *     Otherwise the job runs one that ends with it, which suits a process that commits once and
+   *     exits.
    */
   public ChangeBatchJob(
       Table table,
@@ -54,7 +56,12 @@ public final class ChangeBatchJob extends TableJob {
         GroupedBatch.of(batch == null ? KeyedTable.generateBatchId() : batch, operation);
     if (ownWriterOptions == null) {
       return BatchGroups.awaitCommit(
-          SharedSequencers.submitBatch(table, environment, changes, member));
+          ChangeBatchRouter.submitBatch(table, environment, changes, member));
+    }
+    Optional<JobResult> served =
+        BatchGroups.awaitCommit(ChangeBatchRouter.submitToServers(table, changes, member));
+    if (served.isPresent()) {
+      return served.get();
     }
     try (FileStores fileStores = new FileStores(environment);
         Sequencer sequencer =

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Upserts, deletes and reads the rows of a table by primary key. Thread-safe. Handles are cheap,
- * and need no closing. All handles on one table of one {@link Catalog} share a {@link Sequencer},
- * so their concurrent batches commit together instead of conflicting.
+ * and need no closing. The batches of all clients of a table's servers go to one {@link Sequencer},
+ * so they commit together instead of conflicting. Without servers, the handles of one {@link
+ * Catalog} share one.
  *
  * <pre>{@code
  * ChangeBatch changes =
@@ -84,11 +85,14 @@ public final class KeyedTable {
     return commitBatch(changes, generateBatchId());
   }
 
-  /** The non-blocking form of {@link #commitBatch}. Batches apply in the order of the calls. */
+  /**
+   * The non-blocking form of {@link #commitBatch}. The batches of one writer id apply in the order
+   * of the calls.
+   */
   public CompletableFuture<Committed> commitBatchAsync(
       ChangeBatch changes, BatchId batch, @Nullable PreviousBatch previous) {
     GroupedBatch member = GroupedBatch.of(batch, Sequencer.OPERATION);
-    return SharedSequencers.submitBatch(
+    return ChangeBatchRouter.submitBatch(
             table,
             environment,
             changes,

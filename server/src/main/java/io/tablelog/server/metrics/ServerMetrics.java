@@ -20,6 +20,7 @@ import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.protocol.BatchResponse;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -45,6 +46,13 @@ public final class ServerMetrics {
           .name("tablelog_commits_total")
           .help("Answers to requests that commit an entry.")
           .labelNames(TABLE_LABEL, "outcome")
+          .withoutExemplars()
+          .register(registry);
+  private final Counter batches =
+      Counter.builder()
+          .name("tablelog_sequencer_batches_total")
+          .help("Answers to batches for the sequencer.")
+          .labelNames("outcome")
           .withoutExemplars()
           .register(registry);
   private final Counter failures =
@@ -134,6 +142,17 @@ public final class ServerMetrics {
 
   public void recordFailure(String method, ServiceException.Code code) {
     failures.labelValues(method, Ascii.toLowerCase(code.name())).inc();
+  }
+
+  public void recordBatch(BatchResponse response, long latencyNanos) {
+    String outcome =
+        response.hasResult()
+            ? (response.getResult().getDuplicate() ? "duplicate" : "committed")
+            : Ascii.toLowerCase(response.getOutcomeCase().name());
+    batches.labelValues(outcome).inc();
+    if (response.hasResult()) {
+      recordAnswer("batch", latencyNanos);
+    }
   }
 
   public void recordCleanup(boolean succeeded, long deletedObjectCount) {

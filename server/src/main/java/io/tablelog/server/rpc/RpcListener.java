@@ -13,14 +13,20 @@ import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCalls;
 import io.grpc.util.MutableHandlerRegistry;
+import io.tablelog.core.admission.AdmissionControl;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.Caller;
+import io.tablelog.core.service.RequestClass;
 import io.tablelog.core.service.Right;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.ServiceException.Code;
 import io.tablelog.core.service.TableRequest;
 import io.tablelog.protocol.Acknowledgement;
+import io.tablelog.protocol.BatchRequest;
+import io.tablelog.protocol.BatchResponse;
+import io.tablelog.protocol.SequencingGrpc;
 import io.tablelog.protocol.TablesGrpc;
 import io.tablelog.protocol.Wire;
 import io.tablelog.server.access.AccessPolicy;
@@ -33,11 +39,14 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 
@@ -166,6 +175,35 @@ public final class RpcListener {
             .build());
   }
 
+  /** Passes batches to {@code submitBatch}, and charges each with {@code countHeapBytes}. */
+  public void serveBatches(
+      AdmissionControl admission,
+      ToLongFunction<BatchRequest> countHeapBytes,
+      BiFunction<Caller, BatchRequest, CompletableFuture<BatchResponse>> submitBatch) {
+    handlers.addService(
+        ServerServiceDefinition.builder(SequencingGrpc.getServiceDescriptor())
+            .addMethod(
+                SequencingGrpc.getSubmitMethod(),
+                serveWork(
+                    admission,
+                    (caller, request) ->
+                        new UnaryCall.Work<>(
+                            RequestClass.BATCH,
+                            request.getTable(),
+                            countHeapBytes.applyAsLong(request),
+                            context ->
+                                Futures.callOperation(() -> submitBatch.apply(caller, request)))))
+            .build());
+  }
+
+  /** Answers only the pings of the table service, as a sequencer does. */
+  public void servePings() {
+    handlers.addService(
+        ServerServiceDefinition.builder(TablesGrpc.SERVICE_NAME)
+            .addMethod(TablesGrpc.getPingMethod(), acknowledgeAfter((caller, request) -> {}))
+            .build());
+  }
+
   /** Takes no new calls, and gives the pending ones until {@code timeout} to finish. */
   public void close(Duration timeout) {
     server.shutdown();
@@ -180,12 +218,20 @@ public final class RpcListener {
 
   private <Q, R extends Message> ServerCallHandler<Q, R> serveTable(
       RequestGate gate, Function<Q, TableRequest<R>> wrapMessage) {
+    return serveWork(
+        gate.getAdmission(),
+        (caller, message) ->
+            UnaryCall.Work.of(wrapMessage.apply(message), gate.createService(caller)));
+  }
+
+  private <Q, R extends Message> ServerCallHandler<Q, R> serveWork(
+      AdmissionControl admission, BiFunction<Caller, Q, UnaryCall.Work<R>> describeWork) {
     return requireCaller(
         caller ->
             (call, headers) -> {
               UnaryCall<Q, R> listener =
                   new UnaryCall<>(
-                      call, wrapMessage, gate.createService(caller), gate.getAdmission(), metrics);
+                      call, message -> describeWork.apply(caller, message), admission, metrics);
               listener.readRequest(headers);
               return listener;
             });

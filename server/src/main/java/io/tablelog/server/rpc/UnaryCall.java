@@ -16,10 +16,12 @@ import io.tablelog.core.format.Entry;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.RequestClass;
+import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.ServiceException.Code;
 import io.tablelog.core.service.TableRequest;
 import io.tablelog.core.service.TableService;
+import io.tablelog.protocol.SequencingGrpc;
 import io.tablelog.protocol.TablesGrpc;
 import io.tablelog.protocol.Wire;
 import io.tablelog.server.metrics.ServerMetrics;
@@ -38,9 +40,23 @@ final class UnaryCall<Q, R extends Message> extends ServerCall.Listener<Q> {
 
   private static final long BYTES_PER_CHANGED_FILE = 256;
 
+  /** A decoded request: what it is charged as, and how it runs. */
+  record Work<R>(
+      RequestClass requestClass,
+      String table,
+      long heapByteCount,
+      Function<RequestContext, CompletableFuture<R>> run) {
+    static <R> Work<R> of(TableRequest<R> request, TableService service) {
+      return new Work<>(
+          request.getRequestClass(),
+          request.getTable(),
+          estimateHeapBytes(request.message()),
+          context -> service.sendRequest(request, context));
+    }
+  }
+
   private final ServerCall<Q, R> call;
-  private final Function<Q, TableRequest<R>> wrapMessage;
-  private final TableService service;
+  private final Function<Q, Work<R>> describeWork;
   private final ServerMetrics metrics;
   private final CallTracer tracer = CallTracer.getCurrent();
   private final Permit permit;
@@ -49,13 +65,11 @@ final class UnaryCall<Q, R extends Message> extends ServerCall.Listener<Q> {
 
   UnaryCall(
       ServerCall<Q, R> call,
-      Function<Q, TableRequest<R>> wrapMessage,
-      TableService service,
+      Function<Q, Work<R>> describeWork,
       AdmissionControl admission,
       ServerMetrics metrics) {
     this.call = call;
-    this.wrapMessage = wrapMessage;
-    this.service = service;
+    this.describeWork = describeWork;
     this.metrics = metrics;
     this.permit =
         admission.createPermit(
@@ -90,14 +104,13 @@ final class UnaryCall<Q, R extends Message> extends ServerCall.Listener<Q> {
 
   @Override
   public void onMessage(Q message) {
-    TableRequest<R> request = wrapMessage.apply(message);
+    Work<R> work = describeWork.apply(message);
     if (answered.get()
-        || !permit.tryExecute(
-            request.getRequestClass(), request.getTable(), estimateHeapBytes(request.message()))) {
+        || !permit.tryExecute(work.requestClass(), work.table(), work.heapByteCount())) {
       refuseForOverload();
       return;
     }
-    execution = service.sendRequest(request, permit);
+    execution = work.run().apply(permit);
     Futures.observeOutcome(execution, this::sendResponse, this::sendFailure);
   }
 
@@ -128,6 +141,9 @@ final class UnaryCall<Q, R extends Message> extends ServerCall.Listener<Q> {
   /** A commit without the table header may be a renewal, which only its message can show. */
   private RequestClass classifyCall(Metadata headers) {
     String method = call.getMethodDescriptor().getFullMethodName();
+    if (method.equals(SequencingGrpc.getSubmitMethod().getFullMethodName())) {
+      return RequestClass.BATCH;
+    }
     if (!method.equals(TablesGrpc.getCommitMethod().getFullMethodName())
         && !method.equals(TablesGrpc.getCommitConditionallyMethod().getFullMethodName())
         && !method.equals(TablesGrpc.getCommitWithFeaturesMethod().getFullMethodName())) {

@@ -33,7 +33,7 @@ final class Modules {
           entry("rows/data", List.of("rows/sequencer")),
           entry("rows/maintenance", List.of("rows/jobs")),
           entry("server/iceberg", List.of("rows/parquet")),
-          entry("server", List.of("rows/maintenance", "server/iceberg")),
+          entry("server", List.of("rows/maintenance", "rows/sequencer", "server/iceberg")),
           entry("connectors/spark", List.of("rows/planner")),
           entry("connectors/flink", List.of("rows/jobs")),
           entry("cli", List.of("rows/data", "server")),

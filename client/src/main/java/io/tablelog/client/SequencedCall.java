@@ -1,0 +1,287 @@
+package io.tablelog.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.collect.Comparators;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.lease.HeldLease;
+import io.tablelog.core.message.Refusal;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.protocol.BatchConnection;
+import io.tablelog.protocol.BatchRequest;
+import io.tablelog.protocol.BatchResponse;
+import io.tablelog.protocol.BatchResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Takes one batch to a sequencer. It tries the servers by rank until the request timeout. Its steps
+ * run one after another.
+ *
+ * <p>A sequencer that did not answer may commit its copy at any later time. So every copy names a
+ * lease, and the call closes that lease and looks the batch up before it reports anything else than
+ * a commit or an unknown outcome.
+ */
+final class SequencedCall {
+  /** Larger content is uploaded, so that it takes no memory of a server. */
+  private static final int MAX_INLINE_BYTE_COUNT = 500 << 10;
+
+  private static final int MAX_CLOSED_LEASE_COUNT = 20;
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(400);
+
+  /** The next server gets a copy of one in this many batches, to keep its sequencer ready. */
+  private static final int BATCHES_PER_WARM_UP = 8;
+
+  private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(5);
+
+  private final TableSession session;
+  private final Scheduler scheduler;
+  private final SequencerRoute route;
+  private final BatchRequest.Builder request;
+  private final GroupedBatch member;
+  private final byte[] content;
+  private final Duration timeout;
+  private final long startNanos;
+  private Duration retryDelay = MIN_RETRY_DELAY;
+  private int closedLeaseCount;
+  private boolean hasFailedPass;
+  private boolean mayHaveCopy;
+  private String lastProblem = "no server was tried";
+
+  SequencedCall(
+      TableSession session,
+      SequencerRoute route,
+      BatchRequest.Builder request,
+      GroupedBatch member,
+      byte[] content,
+      Duration timeout) {
+    this.session = session;
+    this.scheduler = session.getScheduler();
+    this.route = route;
+    this.request = request;
+    this.member = member;
+    this.content = content;
+    this.timeout = timeout;
+    this.startNanos = scheduler.getNanoTime();
+  }
+
+  /** See {@link SequencerClient#submitChanges}. */
+  CompletableFuture<Optional<BatchResult>> startCall() {
+    return Futures.callOperation(this::sendUnderLease)
+        .handleAsync(
+            (result, failure) -> {
+              if (failure != null) {
+                throw Failures.translateFailure(failure);
+              }
+              result.ifPresent(committed -> session.recordVersion(committed.getVersion()));
+              return result;
+            },
+            scheduler.getCommitCallbackExecutor());
+  }
+
+  private CompletableFuture<Optional<BatchResult>> sendUnderLease() {
+    return translateFailure(route.getLease().acquireLease(), Failures::translatePreparationFailure)
+        .thenCompose(
+            lease ->
+                translateFailure(attachContent(lease), Failures::translatePreparationFailure)
+                    .thenCompose(unused -> sendToServer(0, 0))
+                    .thenCompose(response -> resolveResponse(response, lease))
+                    .whenComplete(
+                        (result, failure) -> {
+                          deleteUploadedContent();
+                          var unused = lease.removeUser();
+                        }));
+  }
+
+  private CompletableFuture<?> attachContent(HeldLease lease) {
+    deleteUploadedContent();
+    if (content.length <= MAX_INLINE_BYTE_COUNT) {
+      request
+          .setMember(member.withLease(lease.getId(), List.of()).toProto())
+          .setContent(UnsafeByteOperations.unsafeWrap(content));
+      return completedFuture(null);
+    }
+    Upload upload = lease.allocateUpload();
+    String key = upload.createDataKey(scheduler.createUniqueId(), ".changes");
+    request
+        .setMember(member.withLease(lease.getId(), List.of(upload.number())).toProto())
+        .setContentKey(key);
+    return session
+        .getStorageCalls()
+        .callForCommit(() -> session.getParts().getObjectStore().putObject(key, content));
+  }
+
+  /** If this fails, cleanup deletes the object after its lease has closed. */
+  private void deleteUploadedContent() {
+    if (request.hasContentKey()) {
+      List<String> keys = List.of(request.getContentKey());
+      var unused =
+          Futures.callOperation(() -> session.getParts().getObjectStore().deleteObjects(keys));
+    }
+    request.clearInput();
+  }
+
+  /** Yields a sequencer's decision, or a decline if all servers decline. */
+  private CompletableFuture<BatchResponse> sendToServer(int rank, int declineCount) {
+    Duration remainingTime = timeout.minusNanos(scheduler.getNanoTime() - startNanos);
+    if (remainingTime.isNegative() || route.isClosed()) {
+      return failedFuture(
+          Failures.createUnknownOutcome(new TablelogException(describeTimeout(), null)));
+    }
+    request.setRequirement(
+        hasFailedPass || route.getServers().size() == 1
+            ? BatchRequest.Requirement.NONE
+            : rank < route.getWorkingRank()
+                ? BatchRequest.Requirement.WARM
+                : BatchRequest.Requirement.HEALTHY);
+    return Futures.recoverFailure(
+        route
+            .getServers()
+            .get(rank)
+            .submitBatch(request.build(), remainingTime)
+            .thenCompose(response -> handleResponse(response, rank, declineCount)),
+        ServiceException.class,
+        this::handleRejection);
+  }
+
+  private CompletableFuture<BatchResponse> handleResponse(
+      BatchResponse response, int rank, int declineCount) {
+    int serverCount = route.getServers().size();
+    switch (response.getOutcomeCase()) {
+      case DECLINED -> {
+        if (++declineCount == serverCount) {
+          route.recordDecline();
+          return completedFuture(response);
+        }
+      }
+      case UNAVAILABLE -> lastProblem = response.getUnavailable();
+      case UNDECIDED, OUTCOME_NOT_SET -> {
+        lastProblem = response.getUndecided();
+        mayHaveCopy = true;
+      }
+      default -> {
+        mayHaveCopy |= response.hasFailure();
+        route.setWorkingRank(rank);
+        if (response.hasResult() && rank + 1 < serverCount) {
+          warmUpStandby(route.getServers().get(rank + 1));
+        }
+        return completedFuture(response);
+      }
+    }
+    if (rank > 0 && rank == route.getWorkingRank()) {
+      // The higher ranks were passed over in favor of this one.
+      route.setWorkingRank(0);
+      return sendToServer(0, 0);
+    }
+    if (rank + 1 < serverCount) {
+      return sendToServer(rank + 1, declineCount);
+    }
+    hasFailedPass = true;
+    return retryLater();
+  }
+
+  /** An overloaded sequencer keeps its batches, because a second one would compete with it. */
+  private CompletableFuture<BatchResponse> handleRejection(ServiceException failure) {
+    if (failure.isTransient()) {
+      lastProblem = String.valueOf(failure.getMessage());
+      return retryLater();
+    }
+    return completedFuture(BatchResponses.encodeFailure(failure));
+  }
+
+  private CompletableFuture<BatchResponse> retryLater() {
+    Duration delay = retryDelay.plus(scheduler.drawJitter(retryDelay));
+    retryDelay = Comparators.min(retryDelay.multipliedBy(2), MAX_RETRY_DELAY);
+    return scheduler.completeAfter(delay).thenCompose(unused -> sendToServer(0, 0));
+  }
+
+  private void warmUpStandby(BatchConnection standby) {
+    if (request.hasContent() && scheduler.nextRandomLong() % BATCHES_PER_WARM_UP == 0) {
+      var unused =
+          standby.submitBatch(
+              request.clone().setKind(BatchRequest.Kind.WARM_UP).build(), WARM_UP_TIMEOUT);
+    }
+  }
+
+  private CompletableFuture<Optional<BatchResult>> resolveResponse(
+      BatchResponse response, HeldLease lease) {
+    if (response.hasResult()) {
+      return recognizeOwnCopy(response.getResult());
+    }
+    // The closed lease may be the sequencer's own, so this one is closed in either case.
+    boolean needsNewLease = response.getRefusal().getReason() == Refusal.Reason.LEASE_CLOSED;
+    CompletableFuture<Optional<Committed>> lookup =
+        mayHaveCopy || needsNewLease ? fenceCopies(lease) : completedFuture(Optional.empty());
+    return lookup.thenCompose(
+        original -> {
+          if (original.isPresent()) {
+            return recognizeOwnCopy(
+                BatchResult.newBuilder()
+                    .setVersion(original.get().version())
+                    .setDuplicate(true)
+                    .setUndone(original.get().undone())
+                    .build());
+          }
+          mayHaveCopy = false;
+          if (needsNewLease && ++closedLeaseCount < MAX_CLOSED_LEASE_COUNT) {
+            return sendUnderLease();
+          }
+          return response.hasDeclined()
+              ? completedFuture(Optional.empty())
+              : failedFuture(BatchResponses.decodeFailure(response));
+        });
+  }
+
+  /** Prevents every copy from committing, and yields the batch's commit, if it has one. */
+  private CompletableFuture<Optional<Committed>> fenceCopies(HeldLease lease) {
+    lease.retireLease();
+    return translateFailure(
+        session
+            .getLeaseTarget()
+            .closeLease(lease.getId())
+            .thenRun(lease::recordClosure)
+            .thenCompose(
+                unused ->
+                    new BatchHistory(session)
+                        .findDuplicate(member.getBatch(), member.toProto().getOperation())),
+        Failures::translateConfirmationFailure);
+  }
+
+  /** A batch that an earlier copy of this call has committed is no duplicate to the caller. */
+  private CompletableFuture<Optional<BatchResult>> recognizeOwnCopy(BatchResult result) {
+    if (!mayHaveCopy || !result.getDuplicate()) {
+      return completedFuture(Optional.of(result));
+    }
+    long requestId = member.toProto().getRequestId();
+    return translateFailure(
+            BatchHistory.readEntry(session.getService(), session.getName(), result.getVersion()),
+            Failures::translateConfirmationFailure)
+        .thenApply(
+            original ->
+                Optional.of(
+                    original.getEntry().getMembersList().stream()
+                            .anyMatch(logged -> logged.getRequestId() == requestId)
+                        ? result.toBuilder().clearDuplicate().clearUndone().build()
+                        : result));
+  }
+
+  private String describeTimeout() {
+    return route.isClosed()
+        ? "The catalog is closed"
+        : "No sequencer of table %s decided the batch within the request timeout of %d ms: %s"
+            .formatted(session.getName(), timeout.toMillis(), lastProblem);
+  }
+
+  private static <T> CompletableFuture<T> translateFailure(
+      CompletableFuture<T> step, Function<Throwable, RuntimeException> translate) {
+    return step.exceptionallyCompose(failure -> failedFuture(translate.apply(failure)));
+  }
+}

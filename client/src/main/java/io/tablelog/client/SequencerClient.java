@@ -1,0 +1,100 @@
+package io.tablelog.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.cache.CacheBuilder;
+import io.tablelog.core.routing.ServerRanking;
+import io.tablelog.protocol.BatchConnection;
+import io.tablelog.protocol.BatchRequest;
+import io.tablelog.protocol.BatchResult;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Sends a catalog's batches to the sequencers of its servers. Thread-safe. Internal to Tablelog's
+ * modules.
+ */
+public final class SequencerClient {
+  private static final int MAX_ROUTE_COUNT = 30_000;
+
+  private record TableKey(String name, long incarnation) {}
+
+  private final Map<String, BatchConnection> connections;
+  private final Duration requestTimeout;
+  private final Map<TableKey, SequencerRoute> routes =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_ROUTE_COUNT)
+          .<TableKey, SequencerRoute>build()
+          .asMap();
+
+  SequencerClient(Map<String, BatchConnection> connections, Duration requestTimeout) {
+    this.connections = connections;
+    this.requestTimeout = requestTimeout;
+  }
+
+  /** Returns false if the catalog has no servers, or if all have just declined a change batch. */
+  public static boolean mayHaveSequencer(Table table) {
+    return !table.getCatalog().getSequencers().connections.isEmpty()
+        && getRoute(table).mayHaveSequencer();
+  }
+
+  /**
+   * Commits an encoded change batch. The future fails with the exceptions of any commit. It is
+   * empty if no server has a sequencer, and no copy of the batch can commit.
+   */
+  public static CompletableFuture<Optional<BatchResult>> submitChanges(
+      Table table, GroupedBatch member, byte[] content, long valueByteCount) {
+    return createCall(table, BatchRequest.Kind.CHANGES, member, content, valueByteCount)
+        .startCall();
+  }
+
+  /** Runs {@code commit} when the earlier calls for the writer of {@code batch} have outcomes. */
+  public static <T> CompletableFuture<T> runInWriterOrder(
+      Table table, BatchId batch, Supplier<CompletableFuture<T>> commit) {
+    return batch.isGenerated() || table.getCatalog().getSequencers().connections.isEmpty()
+        ? commit.get()
+        : getRoute(table).runInWriterOrder(batch.writerId(), commit);
+  }
+
+  void close() {
+    connections.values().forEach(BatchConnection::close);
+    routes.values().forEach(SequencerRoute::close);
+  }
+
+  private static SequencedCall createCall(
+      Table table,
+      BatchRequest.Kind kind,
+      GroupedBatch member,
+      byte[] content,
+      long valueByteCount) {
+    TableSession session = table.getAsync().getSession();
+    return new SequencedCall(
+        session,
+        getRoute(table),
+        BatchRequest.newBuilder()
+            .setTable(session.getName())
+            .setIncarnation(session.getIncarnation())
+            .setKind(kind)
+            .setValueByteCount(valueByteCount),
+        member.withRequestId(session.getScheduler().nextRandomLong() | 1),
+        content,
+        table.getCatalog().getSequencers().requestTimeout);
+  }
+
+  private static SequencerRoute getRoute(Table table) {
+    SequencerClient client = table.getCatalog().getSequencers();
+    TableSession session = table.getAsync().getSession();
+    return client.routes.computeIfAbsent(
+        new TableKey(session.getName(), session.getIncarnation()),
+        key ->
+            new SequencerRoute(
+                ServerRanking.rankServers(key.name(), client.connections.keySet()).stream()
+                    .map(address -> requireNonNull(client.connections.get(address)))
+                    .toList(),
+                table.getAsync().createRotatingLease(),
+                session.getScheduler()));
+  }
+}

@@ -1,0 +1,86 @@
+package io.tablelog.client;
+
+import io.tablelog.core.lease.RotatingLease;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.protocol.BatchConnection;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** What the batches of one catalog and table share on their way to a sequencer. Thread-safe. */
+final class SequencerRoute {
+  private static final Duration DECLINE_VALIDITY = Duration.ofSeconds(2);
+
+  private final List<BatchConnection> servers;
+  private final RotatingLease lease;
+  private final Scheduler scheduler;
+  private final Map<String, CompletableFuture<Void>> lastCallsByWriterId =
+      new ConcurrentHashMap<>();
+  private volatile int workingRank;
+  private volatile long declineExpiryNanos;
+  private volatile boolean isClosed;
+
+  /** {@code lease} protects no append's files, so a call may close it at any time. */
+  SequencerRoute(List<BatchConnection> servers, RotatingLease lease, Scheduler scheduler) {
+    this.servers = servers;
+    this.lease = lease;
+    this.scheduler = scheduler;
+    this.declineExpiryNanos = scheduler.getNanoTime();
+  }
+
+  /** Returns the servers by rank, which is the same in all clients. */
+  List<BatchConnection> getServers() {
+    return servers;
+  }
+
+  RotatingLease getLease() {
+    return lease;
+  }
+
+  /** Returns the rank of the server that decided the last batch, or 0 if it has failed since. */
+  int getWorkingRank() {
+    return workingRank;
+  }
+
+  void setWorkingRank(int rank) {
+    workingRank = rank;
+  }
+
+  boolean mayHaveSequencer() {
+    return scheduler.getNanoTime() - declineExpiryNanos >= 0;
+  }
+
+  void recordDecline() {
+    declineExpiryNanos = scheduler.getNanoTime() + DECLINE_VALIDITY.toNanos();
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  <T> CompletableFuture<T> runInWriterOrder(
+      String writerId, Supplier<CompletableFuture<T>> commit) {
+    CompletableFuture<Void> finished = new CompletableFuture<>();
+    CompletableFuture<Void> previous = lastCallsByWriterId.put(writerId, finished);
+    CompletableFuture<T> outcome =
+        previous == null
+            ? Futures.callOperation(commit)
+            : previous.thenComposeAsync(unused -> commit.get(), scheduler.getUrgentExecutor());
+    // Cancelling the copy cannot suppress the callback.
+    return outcome
+        .whenComplete(
+            (result, failure) -> {
+              lastCallsByWriterId.remove(writerId, finished);
+              finished.complete(null);
+            })
+        .copy();
+  }
+}

@@ -1,0 +1,218 @@
+package io.tablelog.sequencer;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.RateLimiter;
+import io.tablelog.client.BatchGroups;
+import io.tablelog.client.BatchResponses;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.GroupedBatch;
+import io.tablelog.client.Table;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.GroupMember;
+import io.tablelog.core.runtime.SystemScheduler;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.jobs.JobResult;
+import io.tablelog.protocol.BatchRequest;
+import io.tablelog.protocol.BatchResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Commits the batches that servers forward, for all tables of a warehouse. It trusts the principal
+ * of each request. Thread-safe. Internal to Tablelog's modules.
+ */
+public final class SequencerService {
+  private static final Logger LOG = LoggerFactory.getLogger(SequencerService.class);
+  private static final Duration TABLE_IDLE_TIMEOUT = Duration.ofMinutes(20);
+
+  /** Bounds an uploaded batch, whose encoding may be larger than its values. */
+  private static final long MAX_ENCODING_OVERHEAD_BYTE_COUNT = 16 << 20;
+
+  private record TableKey(String name, long incarnation) {}
+
+  private record CallKey(TableKey table, GroupMember member) {}
+
+  private final Catalog catalog;
+  private final Map<String, String> environment;
+  private final Executor executor = SystemScheduler.getInstance().getUrgentExecutor();
+  private final Map<TableKey, CompletableFuture<Table>> tables =
+      CacheBuilder.newBuilder()
+          .expireAfterAccess(TABLE_IDLE_TIMEOUT)
+          .<TableKey, CompletableFuture<Table>>build()
+          .asMap();
+  private final Map<CallKey, CompletableFuture<BatchResponse>> pendingCalls =
+      new ConcurrentHashMap<>();
+  private final Set<TableKey> warmingTables = ConcurrentHashMap.newKeySet();
+  private final RateLimiter logLimiter = RateLimiter.create(1);
+
+  /** {@code environment} has the {@code AWS_*} variables for imported files. */
+  public SequencerService(Catalog catalog, Map<String, String> environment) {
+    this.catalog = catalog;
+    this.environment = environment;
+  }
+
+  /** Never blocks, and the future never fails. A copy of a pending request shares its outcome. */
+  public CompletableFuture<BatchResponse> submitBatch(BatchRequest request) {
+    TableKey tableKey = new TableKey(request.getTable(), request.getIncarnation());
+    if (request.getKind() == BatchRequest.Kind.WARM_UP) {
+      return warmUpTable(tableKey, request)
+          .handle(
+              (unused, failure) ->
+                  BatchResponse.newBuilder().setDeclined("A warm-up is not committed").build());
+    }
+    CallKey key = new CallKey(tableKey, request.getMember());
+    CompletableFuture<BatchResponse> outcome =
+        pendingCalls.computeIfAbsent(
+            key,
+            unused ->
+                loadTable(tableKey)
+                    .thenComposeAsync(table -> commitBatch(table, request), executor)
+                    .exceptionally(failure -> reportFailure(request, failure)));
+    return outcome.whenComplete((response, failure) -> pendingCalls.remove(key, outcome));
+  }
+
+  private CompletableFuture<BatchResponse> commitBatch(Table table, BatchRequest request) {
+    if (request.getKind() != BatchRequest.Kind.CHANGES) {
+      return completedFuture(
+          BatchResponse.newBuilder().setDeclined("The kind of batch is unknown").build());
+    }
+    GroupedBatch member = GroupedBatch.fromProto(request.getMember());
+    return (request.hasContentKey()
+            ? commitUploadedChanges(table, request, member)
+            : commitChanges(table, request, member, request.getContent().toByteArray()))
+        .thenApply(
+            result ->
+                BatchResponse.newBuilder().setResult(BatchResults.encodeResult(result)).build());
+  }
+
+  /** The input of a committed batch may have been deleted, so the lookup comes first. */
+  private CompletableFuture<JobResult> commitUploadedChanges(
+      Table table, BatchRequest request, GroupedBatch member) {
+    return table
+        .getAsync()
+        .findDuplicate(member.getBatch(), request.getMember().getOperation())
+        .thenCompose(
+            original ->
+                original.isPresent()
+                    ? completedFuture(
+                        JobResult.createResult(original.get(), List.of(), List.of(), 0))
+                    : readContent(table, request)
+                        .thenComposeAsync(
+                            content -> commitChanges(table, request, member, content), executor));
+  }
+
+  private static CompletableFuture<byte[]> readContent(Table table, BatchRequest request) {
+    String key = request.getContentKey();
+    GroupMember member = request.getMember();
+    checkArgument(
+        Upload.parseDataKey(key)
+            .filter(
+                upload ->
+                    upload.leaseId() == member.getLeaseId()
+                        && member.getUploadNumbersList().contains(upload.number()))
+            .isPresent(),
+        "contentKey=%s is not in an upload of the batch",
+        key);
+    return checkLeaseOwner(table, member)
+        .thenCompose(unused -> table.getObjectStore().headObject(key))
+        .thenCompose(
+            head -> {
+              checkArgument(
+                  head.isEmpty()
+                      || head.get().byteCount()
+                          <= request.getValueByteCount() + MAX_ENCODING_OVERHEAD_BYTE_COUNT,
+                  "The object %s is too large for valueByteCount=%s",
+                  key,
+                  request.getValueByteCount());
+              return table.getObjectStore().getObject(key);
+            })
+        .thenCompose(
+            object ->
+                object.isPresent()
+                    ? completedFuture(object.get().bytes())
+                    // If the lease has closed, the renewal says so, and the client uploads again.
+                    : table
+                        .getAsync()
+                        .renewLease(member.getLeaseId())
+                        .thenCompose(
+                            unused ->
+                                failedFuture(
+                                    new IllegalStateException(
+                                        "The sequencer's store lacks %s; check the storage endpoint"
+                                            .formatted(table.getObjectStore().getLocation(key))))));
+  }
+
+  /** The log checks this only after the input has been read, and not for a direct commit. */
+  private static CompletableFuture<Void> checkLeaseOwner(Table table, GroupMember member) {
+    if (member.getMayUseAnyLease()) {
+      return completedFuture(null);
+    }
+    return table
+        .getAsync()
+        .getLeases()
+        .thenAccept(
+            leases -> {
+              if (leases.stream()
+                  .anyMatch(
+                      lease ->
+                          lease.id() == member.getLeaseId()
+                              && !lease.principal().isEmpty()
+                              && !lease.principal().equals(member.getPrincipal()))) {
+                throw new ServiceException(
+                    ServiceException.Code.PERMISSION_DENIED,
+                    "leaseId=%d belongs to another principal".formatted(member.getLeaseId()));
+              }
+            });
+  }
+
+  private CompletableFuture<JobResult> commitChanges(
+      Table table, BatchRequest request, GroupedBatch member, byte[] content) {
+    return SharedSequencers.submitBatch(
+        table, environment, decodeChanges(request, content), member);
+  }
+
+  private static ChangeBatch decodeChanges(BatchRequest request, byte[] content) {
+    return ChangeBatchCodec.decodeBatch(content, null, request.getValueByteCount());
+  }
+
+  private CompletableFuture<?> warmUpTable(TableKey key, BatchRequest request) {
+    if (!request.hasContent() || !warmingTables.add(key)) {
+      return completedFuture(null);
+    }
+    return loadTable(key)
+        .thenApplyAsync(
+            table -> decodeChanges(request, request.getContent().toByteArray()), executor)
+        .whenComplete((unused, failure) -> warmingTables.remove(key));
+  }
+
+  private CompletableFuture<Table> loadTable(TableKey key) {
+    return tables.compute(
+        key,
+        (unused, loaded) ->
+            loaded != null && !loaded.isCompletedExceptionally()
+                ? loaded
+                : BatchGroups.loadTable(catalog, key.name(), key.incarnation()));
+  }
+
+  private BatchResponse reportFailure(BatchRequest request, Throwable failure) {
+    BatchResponse response = BatchResponses.encodeFailure(failure);
+    if ((response.hasFailure() || response.hasUndecided()) && logLimiter.tryAcquire()) {
+      LOG.atError()
+          .addKeyValue("table", request.getTable())
+          .setCause(failure)
+          .log("A batch failed");
+    }
+    return response;
+  }
+}
