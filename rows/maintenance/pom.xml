@@ -17,7 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tablelog</groupId>
-      <artifactId>tablelog-jobs</artifactId>
+      <artifactId>tablelog-sequencer</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

@@ -142,6 +142,39 @@ class UpsertCommandTest {
   }
 
   @Test
+  void purgeErasesDeletedKeyButStillStopsLateUpsert() throws IOException {
+    runner.runText(
+        "create",
+        "t",
+        "--schema=id string, seen int",
+        "--primary-key=id",
+        "--sequence-column=seen",
+        "--partition-by=truncate(9, id)");
+    runner.runText(
+        "upsert",
+        "t",
+        writeFile("rows.csv", "op,id,seen\nu,forgotten,1\nd,forgotten,3\n"),
+        "--operation-column=op",
+        "--no-batch-id");
+
+    runner.runText("purge", "t", "--retention=0s");
+
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path file :
+          paths.filter(path -> Files.isRegularFile(path) && !path.endsWith("rows.csv")).toList()) {
+        assertThat(Files.readString(file, StandardCharsets.ISO_8859_1))
+            .as(file.toString())
+            .doesNotContain("forgotten");
+      }
+    }
+    runner.runText(
+        "upsert", "t", writeFile("late.csv", "id,seen\nforgotten,2\nother,2\n"), "--no-batch-id");
+    assertThat(runner.runText("lookup", "t", "--key=seen=2"))
+        .contains("other")
+        .doesNotContain("forgotten");
+  }
+
+  @Test
   void replacesKeyAfterPurgeOfEarlierMarkers() throws IOException {
     String rows = writeFile("rows.csv", "op,id,seen,name\nu,1,1,a\nd,2,1,\n");
     runner.runText(
@@ -155,6 +188,7 @@ class UpsertCommandTest {
 
     assertThat(runner.runFailure(2, "alter", "t", "--primary-key=name")).contains("run 'purge'");
 
+    runner.runText("alter", "t", "--drop-primary-key");
     runner.runText("purge", "t");
     runner.runText("alter", "t", "--primary-key=name");
   }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.primitives.Longs;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.DisjunctionIndex;
 import io.tablelog.core.expression.PartitionPredicates;
@@ -329,6 +330,26 @@ public final class AsyncTransaction {
   public CompletableFuture<List<Change>> advanceReadVersion() {
     return Failures.callTranslated(
         () -> hold.takeGrant().map(this::advanceUnderHold).orElseGet(this::advanceToHead));
+  }
+
+  /**
+   * Forgets all reads, and moves to {@code minVersion}, the handle's last commit or any later
+   * version, without confirming the head. The caller must read again whatever its files depend on.
+   * Internal to Tablelog's modules.
+   */
+  public CompletableFuture<Void> restartReads(long minVersion) {
+    long version = Longs.max(minVersion, session.getHighestVersion(), getSnapshot().getVersion());
+    return Failures.callTranslated(
+        () ->
+            session
+                .readSnapshot(TableSession.selectAtLeast(version))
+                .thenAccept(
+                    later -> {
+                      synchronized (commit) {
+                        finishAdvance(snapshot.getVersion(), reads.size(), later);
+                        reads.clear();
+                      }
+                    }));
   }
 
   public CompletableFuture<Committed> commitBatch(BatchId batch) {

@@ -43,7 +43,8 @@ public final class GroupedBatch {
 
   /**
    * Commits only while the lease is open, and consumes its uploads that hold the batch's input.
-   * Cleanup deletes their objects under {@code data/} once the lease has closed.
+   * Cleanup deletes their objects under {@code data/} once the lease has closed or the version has
+   * expired.
    */
   public GroupedBatch withLease(long leaseId, List<Long> inputUploadNumbers) {
     return new GroupedBatch(

@@ -45,7 +45,7 @@ final class KeyPromotion {
                   files.size(),
                   names,
                   files.stream().anyMatch(MarkerFiles::isMarkerFile)
-                      ? ". Also run 'purge', because some of the files hold the delete markers of an earlier key"
+                      ? ". Also drop the current key and run 'purge', because some of the files hold the delete markers of an earlier key"
                       : "");
               return transaction.commitWithoutBatchId();
             })

@@ -15,6 +15,7 @@ import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.index.StagedFiles;
 import io.tablelog.core.lease.HeldLease;
+import io.tablelog.core.log.FormatFeature;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
@@ -59,6 +60,7 @@ final class PendingCommit {
   private volatile Consumer<List<DataFile>> previewListener = files -> {};
   private boolean hasAddedFiles;
   private boolean hasAddedVectors;
+  private boolean hasAddedVectorParts;
   private boolean hasUnnumberedRemoval;
   private String operation;
   private @Nullable DefinitionCheck definitionCheck;
@@ -128,6 +130,7 @@ final class PendingCommit {
     added.addFiles(describeAsNew(files));
     hasAddedFiles |= !files.isEmpty();
     hasAddedVectors |= files.stream().anyMatch(PendingCommit::hasVector);
+    hasAddedVectorParts |= files.stream().anyMatch(file -> file.listVectorParts().size() > 1);
     files.stream()
         .filter(file -> !file.listObjectPaths().stream().allMatch(allocator::hasAllocated))
         .forEach(foreignAdditions::add);
@@ -150,6 +153,7 @@ final class PendingCommit {
     added.removeFiles(replacement);
     added.addFiles(replacement);
     hasAddedVectors = true;
+    hasAddedVectorParts |= !vector.earlierParts().isEmpty();
     if (!allocator.hasAllocated(vector.path())) {
       foreignAdditions.add(file);
     }
@@ -372,6 +376,9 @@ final class PendingCommit {
     }
     checkModifiable();
     CommitRequest.Builder request = template.get();
+    if (hasAddedVectorParts) {
+      request.addRequiredFeatures(FormatFeature.VECTOR_PARTS.getStoredName());
+    }
     if (group != null) {
       checkState(
           group.batch().equals(batch), "The commit is a group, so it cannot be sent as %s", batch);

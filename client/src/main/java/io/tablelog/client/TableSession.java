@@ -275,6 +275,9 @@ final class TableSession {
         .submitCommit(request)
         .thenCompose(
             response -> {
+              if (!response.getUpcomingFiles().isEmpty()) {
+                previewListener.accept(FileList.fromBytes(response.getUpcomingFiles()));
+              }
               if (!response.hasPreview()) {
                 return completedFuture(response);
               }

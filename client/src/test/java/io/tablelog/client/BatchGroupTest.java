@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.collect.Maps;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.file.Upload;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.schema.PrimitiveType;
@@ -172,6 +174,21 @@ class BatchGroupTest extends InterceptedFixture {
 
     assertThat(listFailureTypes(catchRefusal(table, createMember("a", 0), unnamed)))
         .isEqualTo(Map.of(1, IllegalArgumentException.class));
+  }
+
+  @Test
+  void deletesOnlyConsumedInputsOfOpenLease() {
+    long leaseId = table.openLease(Duration.ofHours(1)).getId();
+    String consumedKey = new Upload(leaseId, 1).createDataKey("input");
+    String pendingKey = new Upload(leaseId, 10).createDataKey("input");
+    table.getObjectStore().putObject(consumedKey, new byte[1]).join();
+    table.getObjectStore().putObject(pendingKey, new byte[1]).join();
+    commitGroup(table, createMember("a", 0).withLease(leaseId, List.of(1L)));
+
+    var unused = table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO));
+
+    assertThat(table.getObjectStore().headObject(consumedKey).join()).isEmpty();
+    assertThat(table.getObjectStore().headObject(pendingKey).join()).isPresent();
   }
 
   @Test

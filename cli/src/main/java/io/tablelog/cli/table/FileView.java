@@ -24,7 +24,14 @@ record FileView(
     Map<String, @Nullable String> partition,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long firstRowId,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable VectorView deletionVector) {
-  record VectorView(String path, long offset, long byteCount, long deletedRowCount) {}
+  /** A vector of several blobs has {@code parts} instead of a location. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record VectorView(
+      @Nullable String path,
+      @Nullable Long offset,
+      @Nullable Long byteCount,
+      long deletedRowCount,
+      @Nullable List<VectorView> parts) {}
 
   static final List<String> HEADER = List.of("partition", "rows", "deleted", "size", "path");
 
@@ -41,11 +48,20 @@ record FileView(
   }
 
   private static VectorView describeVector(Table table, DeletionVector vector) {
-    return new VectorView(
-        table.getObjectStore().getLocation(vector.path()),
-        vector.offset(),
-        vector.byteCount(),
-        vector.cardinality());
+    List<VectorView> parts =
+        vector.listParts().stream()
+            .map(
+                part ->
+                    new VectorView(
+                        table.getObjectStore().getLocation(part.path()),
+                        part.offset(),
+                        part.byteCount(),
+                        part.cardinality(),
+                        null))
+            .toList();
+    return parts.size() == 1
+        ? parts.get(0)
+        : new VectorView(null, null, null, vector.cardinality(), parts);
   }
 
   List<Object> toCells() {

@@ -7,6 +7,7 @@ import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileRedaction;
+import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
@@ -214,9 +215,14 @@ final class DeletedValueSearch {
     Map<Long, Boolean> isLaterByHash = new HashMap<>();
     for (DataFile file : removed) {
       long hash = FileRedaction.getContentHash(file);
-      isLaterByHash.put(hash, laterVectorHashes.remove(hash) || file.getDeletedRowCount() == 0);
+      isLaterByHash.put(
+          hash,
+          laterVectorHashes.remove(hash)
+              || file.getDeletedRowCount() == 0
+              || MarkerFiles.holdsDigests(file));
     }
-    if (isLaterByHash.containsValue(false)) {
+    boolean removesEarlierVector = isLaterByHash.containsValue(false);
+    if (removesEarlierVector) {
       includeSequence(object.getSequence());
     }
     Optional<Boolean> beganLater =
@@ -227,6 +233,10 @@ final class DeletedValueSearch {
     if (change.getKind() != DataChange.Kind.RESTORE && beganLater.orElse(true)) {
       added.stream()
           .filter(file -> file.getDeletedRowCount() > 0)
+          // A merge of marker files copies their deleted keys.
+          .filter(
+              file ->
+                  !(removesEarlierVector && isCompaction(change) && MarkerFiles.isMarkerFile(file)))
           .map(FileRedaction::getContentHash)
           .filter(hash -> isLaterByHash.getOrDefault(hash, beganLater.isPresent()))
           .forEach(laterVectorHashes::add);
@@ -312,6 +322,7 @@ final class DeletedValueSearch {
 
   private boolean hasEarlierVector(DataFile file) {
     return file.getDeletedRowCount() > 0
+        && !MarkerFiles.holdsDigests(file)
         && !laterVectorHashes.contains(FileRedaction.getContentHash(file));
   }
 

@@ -4,22 +4,28 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.FileSet;
+import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.log.LogFile;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.storage.ObjectInfo;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * Collects the files and vectors that entries removed, and finds the objects that no retained
- * version uses.
+ * Collects the files and vectors that entries removed and the inputs that they consumed, and finds
+ * the objects that no retained version uses.
  */
 final class RemovedFiles {
   private record Removal(long version, long byteCount, boolean isVector) {}
@@ -30,11 +36,17 @@ final class RemovedFiles {
   private final RetainedVectors retainedVectors;
   private final List<Entry> unloadedEntries = new ArrayList<>();
   private final List<Long> restoreSequences;
+  private final CleanupSnapshot snapshot;
+
+  /** The uploads that members of groups have consumed, under leases that are still open. */
+  private final List<Upload> inputs = new ArrayList<>();
+
   private long fileCount;
 
   RemovedFiles(CleanupContext context, CleanupSnapshot snapshot, RetainedVectors retainedVectors) {
     this.retainedVectors = retainedVectors;
     this.context = context;
+    this.snapshot = snapshot;
 
     this.restoreSequences = snapshot.state().getHeader().getRestoreSequencesList();
   }
@@ -50,9 +62,21 @@ final class RemovedFiles {
     for (Entry entry : file.getEntries()) {
       FileSet removed = entry.getData().getRemoved();
       long version = entry.getVersion();
-      if (version > afterVersion && version <= throughVersion && removed.getFileCount() > 0) {
+      if (version <= afterVersion || version > throughVersion) {
+        continue;
+      }
+      if (removed.getFileCount() > 0) {
         unloadedEntries.add(entry);
         fileCount += removed.getFileCount();
+      }
+      for (GroupMember member : entry.getMembersList()) {
+        // The sweep of a closed lease deletes its inputs with one listing.
+        if (member.getUploadNumbersCount() > 0 && !snapshot.isClosed(member.getLeaseId())) {
+          member
+              .getUploadNumbersList()
+              .forEach(number -> inputs.add(new Upload(member.getLeaseId(), number)));
+          fileCount += member.getUploadNumbersCount();
+        }
       }
     }
   }
@@ -63,36 +87,67 @@ final class RemovedFiles {
         .thenRun(unloadedEntries::clear)
         .thenCompose(
             unused -> removalsByPath.isEmpty() ? completedFuture(null) : excludeUsedObjects())
+        .thenCompose(unused -> addInputs())
         .thenApply(unused -> Maps.transformValues(removalsByPath, Removal::byteCount));
+  }
+
+  /** No version refers to an input, and no commit can consume its upload again. */
+  private CompletableFuture<Void> addInputs() {
+    Queue<ObjectInfo> objects = new ConcurrentLinkedQueue<>();
+    return Futures.mapConcurrently(
+            inputs,
+            CleanupContext.CONCURRENCY,
+            input ->
+                context.visitListing(
+                    input.createDataKey("", ""),
+                    page -> {
+                      objects.addAll(page);
+                      return completedFuture(null);
+                    }))
+        .thenRun(
+            () ->
+                objects.stream()
+                    .filter(object -> isOwned(object.key()))
+                    .forEach(
+                        object ->
+                            removalsByPath.put(
+                                object.key(),
+                                new Removal(0, object.byteCount(), /* isVector= */ false))));
   }
 
   /** A file whose vector or lineage {@code entry} replaces stays live. */
   private CompletableFuture<Void> loadEntry(Entry entry) {
     DataChange change = entry.getData();
     Set<String> addedPaths = new HashSet<>();
+    Set<DeletionVector.Part> keptParts = new HashSet<>();
     CompletableFuture<Void> additionsRead =
         change.getReplacedFileCount() == 0
             ? completedFuture(null)
             : context.visitFiles(
-                change.getAdded(), added -> addedPaths.add(added.getPhysicalPath()));
+                change.getAdded(),
+                added -> {
+                  addedPaths.add(added.getPhysicalPath());
+                  keptParts.addAll(added.listVectorParts());
+                });
     return additionsRead.thenCompose(
         unused ->
             context.visitFiles(
-                change.getRemoved(), removed -> addFile(removed, entry.getVersion(), addedPaths)));
+                change.getRemoved(),
+                removed -> addFile(removed, entry.getVersion(), addedPaths, keptParts)));
   }
 
-  private void addFile(DataFile removed, long version, Set<String> addedPaths) {
+  private void addFile(
+      DataFile removed, long version, Set<String> addedPaths, Set<DeletionVector.Part> keptParts) {
     String path = removed.getPhysicalPath();
     if (!addedPaths.contains(path) && isOwned(path)) {
       removalsByPath.put(path, new Removal(version, removed.getByteCount(), /* isVector= */ false));
     }
-    removed
-        .findDeletionVector()
-        .filter(vector -> isOwned(vector.path()))
-        .ifPresent(
-            vector ->
-                removalsByPath.put(
-                    vector.path(), new Removal(version, vector.byteCount(), /* isVector= */ true)));
+    for (DeletionVector.Part part : removed.listVectorParts()) {
+      if (isOwned(part.path()) && !keptParts.contains(part)) {
+        removalsByPath.put(
+            part.path(), new Removal(version, part.byteCount(), /* isVector= */ true));
+      }
+    }
   }
 
   private CompletableFuture<Void> excludeUsedObjects() {

@@ -58,7 +58,7 @@ final class RetainedVectors {
         .files()
         .visitFiles(
             StatisticsSelection.NONE,
-            file -> file.findDeletionVector().ifPresent(vector -> paths.add(vector.path())))
+            file -> file.listVectorParts().forEach(part -> paths.add(part.path())))
         .thenApply(unused -> paths::contains);
   }
 }

@@ -16,6 +16,7 @@ import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.PartReference;
 import io.tablelog.core.index.LoadedSet;
 import io.tablelog.core.runtime.Futures;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ final class Additions {
   private final Multiset<Upload> fileUploads = LinkedHashMultiset.create();
   private final Multiset<String> vectorPaths = LinkedHashMultiset.create();
   private long replacedFileCount;
+  private long multipartVectorCount;
 
   /** Throws a ServiceException or an IllegalArgumentException if a file cannot be added. */
   Additions(DataChange change, ChangedFiles files) {
@@ -69,6 +71,7 @@ final class Additions {
   /** Adds the result for the files of {@code base}, except for those of {@code superseded}. */
   void addUnchangedFiles(Additions base, Additions superseded) {
     addResult(base);
+    multipartVectorCount -= superseded.multipartVectorCount;
     superseded.keyDigests.forEach((upload, digest) -> keyDigests.merge(upload, -digest, Long::sum));
     Multisets.removeOccurrences(fileUploads, superseded.fileUploads);
     Multisets.removeOccurrences(vectorPaths, superseded.vectorPaths);
@@ -77,6 +80,10 @@ final class Additions {
 
   long getReplacedFileCount() {
     return replacedFileCount;
+  }
+
+  boolean hasMultipartVectors() {
+    return multipartVectorCount > 0;
   }
 
   List<ConsumedUpload> listUploads() {
@@ -111,6 +118,7 @@ final class Additions {
     other.keyDigests.forEach((upload, digest) -> keyDigests.merge(upload, digest, Long::sum));
     fileUploads.addAll(other.fileUploads);
     vectorPaths.addAll(other.vectorPaths);
+    multipartVectorCount += other.multipartVectorCount;
     replacedFileCount += other.replacedFileCount;
   }
 
@@ -141,8 +149,18 @@ final class Additions {
     vector.ifPresent(
         next -> {
           replaced.findDeletionVector().ifPresent(current -> checkGrowth(current, next));
+          checkEarlierParts(next, replaced.listVectorParts());
           vectorPaths.add(next.path());
         });
+  }
+
+  /** Kept parts consume no upload, so only the removed description protects them from cleanup. */
+  private void checkEarlierParts(DeletionVector next, List<DeletionVector.Part> currentParts) {
+    requireCondition(
+        Collections.indexOfSubList(currentParts, next.earlierParts()) == 0,
+        "The earlier parts of %s must be the first parts of the vector that it replaces",
+        next);
+    multipartVectorCount += next.earlierParts().isEmpty() ? 0 : 1;
   }
 
   private static void checkGrowth(DeletionVector current, DeletionVector next) {
@@ -175,7 +193,12 @@ final class Additions {
       fileUploads.add(upload);
       keyDigests.merge(upload, Upload.hashKey(path), Long::sum);
     }
-    file.findDeletionVector().ifPresent(vector -> vectorPaths.add(vector.path()));
+    file.findDeletionVector()
+        .ifPresent(
+            vector -> {
+              checkEarlierParts(vector, List.of());
+              vectorPaths.add(vector.path());
+            });
   }
 
   private static Upload requireUpload(String path, @Nullable Upload upload) {

@@ -1,5 +1,6 @@
 package io.tablelog.core.commit;
 
+import static io.tablelog.core.commit.Refusals.requireCondition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
@@ -12,6 +13,7 @@ import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.index.FileSets;
 import io.tablelog.core.index.LoadedSet;
+import io.tablelog.core.log.FormatFeature;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.part.PartStore;
@@ -110,6 +112,11 @@ record LoadedCommit(
       @Nullable DamagedPartException damage) {
     ChangedFiles files = lists.getFiles();
     Additions additions = lists.additions();
+    requireCondition(
+        !additions.hasMultipartVectors()
+            || FormatFeature.listRequired(request).contains(FormatFeature.VECTOR_PARTS),
+        "A request that adds a deletion vector of several parts must name %s in required_features",
+        FormatFeature.VECTOR_PARTS.getStoredName());
     LogRecord.Builder record = request.getRecord().toBuilder();
     // These are conditions of the request, like its read predicates.
     for (GroupMember.Builder member :

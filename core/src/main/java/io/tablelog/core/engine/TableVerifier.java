@@ -9,6 +9,7 @@ import io.tablelog.core.checkpoint.Baselines;
 import io.tablelog.core.checkpoint.StateLoader;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.Baseline;
@@ -288,13 +289,12 @@ final class TableVerifier {
           && !path.startsWith(Upload.DATA_PREFIX)) {
         importedPaths.add(path);
       }
-      file.findDeletionVector()
-          .ifPresent(
-              vector ->
-                  expectedSizes.addObject(
-                      vector.path(),
-                      new ExpectedSizes.Size(
-                          vector.offset() + vector.byteCount(), /* isExact= */ false)));
+      for (DeletionVector.Part part : file.listVectorParts()) {
+        var unused =
+            expectedSizes.addObject(
+                part.path(),
+                new ExpectedSizes.Size(part.offset() + part.byteCount(), /* isExact= */ false));
+      }
     }
     return Futures.mapConcurrently(
         importedPaths,

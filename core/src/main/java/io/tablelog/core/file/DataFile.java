@@ -130,10 +130,15 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
 
   /** Returns the paths of all objects that a reader of this file needs. */
   public List<String> listObjectPaths() {
-    String path = getPhysicalPath();
-    return findDeletionVector()
-        .map(vector -> List.of(path, vector.path()))
-        .orElseGet(() -> List.of(path));
+    List<String> paths = new ArrayList<>(2);
+    paths.add(getPhysicalPath());
+    listVectorParts().forEach(part -> paths.add(part.path()));
+    return paths;
+  }
+
+  /** Returns the parts of the deletion vector, oldest first, or none if the file has no vector. */
+  public List<DeletionVector.Part> listVectorParts() {
+    return findDeletionVector().map(DeletionVector::listParts).orElse(List.of());
   }
 
   /** Returns the upload that holds this file, or null unless its path is a data key. */

@@ -13,12 +13,25 @@ import io.tablelog.core.schema.PrimaryKey;
 public final class MarkerFiles {
   private static final String INFIX = ".markers-";
   private static final String EXTENSION = ".parquet";
+  private static final String DIGEST_INFIX = ".digests";
 
   private MarkerFiles() {}
 
   /** Returns the path for markers of {@code key}, given an allocated path of a data file. */
   public static String derivePath(String dataPath, PrimaryKey key) {
     return dataPath.substring(0, dataPath.lastIndexOf(EXTENSION)) + createSuffix(key);
+  }
+
+  /** Like {@link #derivePath}, for markers that have a one-way digest instead of their key. */
+  public static String deriveDigestPath(String dataPath, PrimaryKey key) {
+    return dataPath.substring(0, dataPath.lastIndexOf(EXTENSION))
+        + DIGEST_INFIX
+        + createSuffix(key);
+  }
+
+  /** Returns whether {@code file} is a marker file without keys, which a purge therefore keeps. */
+  public static boolean holdsDigests(DataFile file) {
+    return isMarkerFile(file) && file.getPhysicalPath().contains(DIGEST_INFIX + INFIX);
   }
 
   /** Returns whether {@code file} must stay until its purge is due, although it has no live row. */

@@ -16,6 +16,7 @@ import java.util.List;
  */
 public enum FormatFeature {
   PRIMARY_KEYS("primary-keys", Scope.WRITER),
+  VECTOR_PARTS("vector-parts", Scope.READER),
   REQUIRED_BATCH_IDS("required-batch-ids", Scope.WRITER),
   PARTITION_TRANSFORMS("partition-transforms", Scope.APPENDER),
   PARTITION_EVOLUTION("partition-evolution", Scope.APPENDER),
@@ -51,6 +52,8 @@ public enum FormatFeature {
   private boolean isUsedBy(Entry entry, TableDefinitionProto definition) {
     return switch (this) {
       case PRIMARY_KEYS -> definition.hasPrimaryKey();
+      // The client declares it, and the committer checks that against the file list.
+      case VECTOR_PARTS -> false;
       case REQUIRED_BATCH_IDS -> TableProperties.requiresBatchId(definition);
       case PARTITION_TRANSFORMS ->
           definition.getPartitionSpecsCount() > 0

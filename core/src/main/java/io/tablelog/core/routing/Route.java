@@ -76,6 +76,11 @@ final class Route {
     return servers;
   }
 
+  /** Returns the index for which {@link #createForReads} prefers the last known committer. */
+  int getReadIndexOfCommitter() {
+    return ranks.isEmpty() ? 0 : Math.floorMod(ranks.indexOf(servers.get(0)) - 1, ranks.size());
+  }
+
   boolean carriesCommits() {
     return carriesCommits;
   }

@@ -9,6 +9,7 @@ import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
+import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.routing.RoutedCall.CallSettings;
 import io.tablelog.core.routing.ServerMonitor.Health;
 import io.tablelog.core.runtime.Futures;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class ServerRouter {
   private static final int MAX_ROUTE_COUNT = 30_000;
   private static final int PRECONNECTED_SERVER_COUNT = 2;
+  private static final Duration COMMITTER_READ_PERIOD = Duration.ofSeconds(1);
 
   /** A waiting read holds about 1 KiB, so a client's take at most an eighth of the heap. */
   private static final int MAX_WAITING_READ_COUNT =
@@ -101,14 +103,26 @@ public final class ServerRouter {
     OptionalInt readServerIndex =
         OptionalInt.of(Math.floorMod(nextReadServerIndex.getAndIncrement(), readServerCount));
     return new TableService() {
+      private volatile long committerReadEndNanos = scheduler.getNanoTime();
+
       @Override
       public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
-        if (request instanceof TableRequest.Commit) {
+        if (request instanceof TableRequest.Commit commit) {
+          if (readsHeadNext(commit.message())) {
+            committerReadEndNanos = scheduler.getNanoTime() + COMMITTER_READ_PERIOD.toNanos();
+          }
           Route route = routes.getUnchecked(new RouteKey(request.getTable(), OptionalInt.empty()));
           return new RoutedCall<>(settings, route, request, scheduler.getCommitCallbackExecutor())
               .startCall(context);
         }
-        Route route = routes.getUnchecked(new RouteKey(request.getTable(), readServerIndex));
+        OptionalInt index =
+            committerReadEndNanos - scheduler.getNanoTime() > 0
+                ? OptionalInt.of(
+                    routes
+                        .getUnchecked(new RouteKey(request.getTable(), OptionalInt.empty()))
+                        .getReadIndexOfCommitter())
+                : readServerIndex;
+        Route route = routes.getUnchecked(new RouteKey(request.getTable(), index));
         warmPreferredServer(route, request);
         return new RoutedCall<>(settings, route, request, scheduler.getReadCallbackExecutor())
             .startCall(context);
@@ -135,6 +149,16 @@ public final class ServerRouter {
                     .startCall(context);
               }
             });
+  }
+
+  /**
+   * Writers wait while a sequencer, or a compaction with a hold, reads the newest version. Only the
+   * committer has that without a storage request.
+   */
+  private static boolean readsHeadNext(CommitRequest request) {
+    return request.getHold().hasPredicate()
+        || (request.getRecord().getEntry().getMembersCount() > 0
+            && request.getReadPredicatesCount() > 0);
   }
 
   private Route createRoute(RouteKey key) {

@@ -224,6 +224,9 @@ public final class StateTransition {
 
   /** No key enters the lease's digest, so cleanup takes the inputs for orphans. */
   private void consumeInputs(GroupMember member) {
+    if (member.getUploadNumbersCount() > 0) {
+      addToGarbageChain();
+    }
     for (long number : member.getUploadNumbersList()) {
       consumeUpload(
           ConsumedUpload.newBuilder().setLeaseId(member.getLeaseId()).setNumber(number).build(),

@@ -39,8 +39,8 @@ final class KeyedModel {
     rows.addAll(value);
   }
 
-  void clearMarkers() {
-    markers.clear();
+  void retainMarkers(PrimaryKey key) {
+    markers.keySet().removeIf(marker -> !marker.key().equals(key));
   }
 
   /** Returns false if a change inserts a row without the column {@code requiredFieldId}. */

@@ -19,6 +19,7 @@ import io.tablelog.client.TableDroppedException;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimaryKey;
 import io.tablelog.core.schema.PrimitiveType;
@@ -38,9 +39,10 @@ import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.sequencer.ChangeBatch;
 import io.tablelog.sequencer.ChangeBatchBuilder;
+import io.tablelog.sequencer.MarkerEraser;
 import io.tablelog.sequencer.Sequencer;
-import io.tablelog.sequencer.index.HashKeyIndex;
 import io.tablelog.sequencer.index.IndexMemory;
+import io.tablelog.sequencer.index.KeyIndex;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
@@ -145,10 +147,7 @@ final class KeyedModelTest extends WarehouseTest {
     for (Table handle : List.of(table, otherCatalog.loadTable("t"))) {
       sequencers.add(
           new Sequencer(
-              handle,
-              fileStores,
-              WriterOptions.DEFAULT,
-              new HashKeyIndex(handle, fileStores, memory)));
+              handle, fileStores, WriterOptions.DEFAULT, new KeyIndex(handle, fileStores, memory)));
     }
   }
 
@@ -273,11 +272,11 @@ final class KeyedModelTest extends WarehouseTest {
   }
 
   private void purgeTable() {
-    // A concurrent merge of marker files can replace the inputs of a pass.
-    while (table.getSnapshot().getDeletedRowCount() > 0) {
-      compactFiles(CompactionScope.DELETED_ROWS);
-    }
-    model.clearMarkers();
+    var unusedCount = new MarkerEraser(table, fileStores).eraseKeys();
+    compactFiles(CompactionScope.DELETED_ROWS);
+    assertThat(table.getSnapshot().scanFiles(Predicates.alwaysTrue()))
+        .allMatch(file -> file.getDeletedRowCount() == 0 || MarkerFiles.holdsDigests(file));
+    model.retainMarkers(table.getDefinition().findPrimaryKey().orElseThrow());
     var unused =
         table.runCleanup(
             CleanupOptions.DEFAULT

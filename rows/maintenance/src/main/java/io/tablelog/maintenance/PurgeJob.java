@@ -28,6 +28,7 @@ import io.tablelog.jobs.compaction.DroppedColumnSearch;
 import io.tablelog.jobs.compaction.GroupCopier;
 import io.tablelog.jobs.compaction.IncompleteCompactionException;
 import io.tablelog.parquet.store.FileStores;
+import io.tablelog.sequencer.MarkerEraser;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -105,6 +106,7 @@ final class PurgeJob {
     var unused =
         applyToTable(
             table -> priorityFilter.bindToSchema(table.getSnapshot().getDefinition().getSchema()));
+    eraseMarkerKeys();
     rewriteLiveFiles(findDeletedValues(), priorityFilter);
     PurgeResult result =
         retention.compareTo(MAX_AWAITED_RETENTION) > 0
@@ -191,19 +193,33 @@ final class PurgeJob {
       }
     }
     rewriteFiles(Predicates.alwaysTrue());
-    return findDeletedValues();
+    DeletedValues remaining = findDeletedValues();
+    // A restore or a late commit may have added markers.
+    return remaining.hasLiveFiles() && eraseMarkerKeys() ? findDeletedValues() : remaining;
+  }
+
+  /** Returns whether it has replaced a file. */
+  @CanIgnoreReturnValue
+  private boolean eraseMarkerKeys() {
+    int fileCount =
+        rewriteWithRetries(table -> new MarkerEraser(table, fileStores).eraseKeys()).orElse(0);
+    rewrittenFileCount += fileCount;
+    return fileCount > 0;
   }
 
   private void rewriteFiles(Predicate filter) {
+    rewriteWithRetries(table -> runCompactor(table, filter))
+        .ifPresent(
+            result -> {
+              rewrittenFileCount += result.removed().fileCount();
+              busyPartitionCount = result.deferredPartitionCount();
+            });
+  }
+
+  private <T> Optional<T> rewriteWithRetries(Function<Table, T> rewrite) {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        applyToTable(table -> runCompactor(table, filter))
-            .ifPresent(
-                result -> {
-                  rewrittenFileCount += result.removed().fileCount();
-                  busyPartitionCount = result.deferredPartitionCount();
-                });
-        return;
+        return applyToTable(rewrite);
       } catch (TableUnavailableException
           | CommitOutcomeUnknownException
           | LeaseClosedException failure) {

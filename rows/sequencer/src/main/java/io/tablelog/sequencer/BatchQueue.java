@@ -24,21 +24,31 @@ final class BatchQueue {
     return batches.isEmpty();
   }
 
-  /** Removes the first batch, and those after it that fit one group and repeat no batch id. */
+  /**
+   * Removes the first batch, and those after it that fit one group. A copy of a member stays for
+   * the next group, with its writer's later batches.
+   */
   List<WaitingBatch> takeGroup() {
     List<WaitingBatch> group = new ArrayList<>();
     Set<BatchId> ids = new HashSet<>();
+    Set<String> deferredWriters = new HashSet<>();
+    Deque<WaitingBatch> deferred = new ArrayDeque<>();
     long changeCount = 0;
     long byteCount = 0;
     long memberByteCount = 0;
     while (!batches.isEmpty()) {
       WaitingBatch next = batches.element();
+      BatchId id = next.member().getBatch();
+      if (!ids.add(id.withSourceId("")) || deferredWriters.contains(id.writerId())) {
+        deferredWriters.add(id.writerId());
+        deferred.push(batches.remove());
+        continue;
+      }
       changeCount += next.changes().getChangeCount();
       byteCount += next.changes().getByteCount();
       memberByteCount += next.member().getByteCount();
       boolean fits =
-          ids.add(next.member().getBatch().withSourceId(""))
-              && changeCount <= MAX_GROUP_CHANGE_COUNT
+          changeCount <= MAX_GROUP_CHANGE_COUNT
               && byteCount <= MAX_GROUP_BYTE_COUNT
               && memberByteCount < GroupedBatch.MAX_GROUP_BYTE_COUNT;
       if (!fits && !group.isEmpty()) {
@@ -46,6 +56,7 @@ final class BatchQueue {
       }
       group.add(batches.remove());
     }
+    deferred.forEach(batches::push);
     return group;
   }
 }

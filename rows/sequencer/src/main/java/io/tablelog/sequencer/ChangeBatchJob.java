@@ -9,8 +9,8 @@ import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.TableJob;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.write.WriterOptions;
-import io.tablelog.sequencer.index.HashKeyIndex;
 import io.tablelog.sequencer.index.IndexMemory;
+import io.tablelog.sequencer.index.KeyIndex;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -69,7 +69,7 @@ public final class ChangeBatchJob extends TableJob {
                 table,
                 fileStores,
                 ownWriterOptions,
-                new HashKeyIndex(table, fileStores, IndexMemory.SHARED))) {
+                new KeyIndex(table, fileStores, IndexMemory.SHARED))) {
       return BatchGroups.awaitCommit(sequencer.submitBatch(changes, member));
     }
   }

@@ -7,6 +7,7 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.batch.LongVector;
 import io.tablelog.parquet.batch.RowBatch;
+import io.tablelog.parquet.deletion.DeletedPositions;
 import io.tablelog.sequencer.index.KeySet;
 import io.tablelog.sequencer.index.StoredRow;
 import java.util.ArrayList;
@@ -60,6 +61,11 @@ final class GroupChanges {
 
   KeyState getState(int keyNumber) {
     return states[keyNumber];
+  }
+
+  /** Returns the current states, which {@link #resetStates} does not change. */
+  List<KeyState> listStates() {
+    return List.of(states);
   }
 
   boolean hasSequenceColumn() {
@@ -126,17 +132,22 @@ final class GroupChanges {
     }
   }
 
-  /** Returns, for each file that loses a row, all of its deleted positions. */
-  SortedMap<DataFile, RoaringBitmap> computeVectors() {
+  /** The positions that a file's vector has, and those that the group adds. */
+  record Deletion(DeletedPositions current, RoaringBitmap additional) {}
+
+  /** Returns the deletion from each file that loses a row. */
+  SortedMap<DataFile, Deletion> computeDeletions() {
     // The rows of one file share one description, whose hash would cost more than the addition.
-    IdentityHashMap<DataFile, RoaringBitmap> vectors = new IdentityHashMap<>();
+    IdentityHashMap<DataFile, Deletion> deletions = new IdentityHashMap<>();
     for (StoredRow row : liveRows) {
       if (states[row.keyNumber()].deletesStoredRows()) {
-        vectors
-            .computeIfAbsent(row.file(), file -> row.deletedPositions().clone())
+        deletions
+            .computeIfAbsent(
+                row.file(), file -> new Deletion(row.deletedPositions(), new RoaringBitmap()))
+            .additional()
             .add(row.position());
       }
     }
-    return ImmutableSortedMap.copyOf(vectors);
+    return ImmutableSortedMap.copyOf(deletions);
   }
 }

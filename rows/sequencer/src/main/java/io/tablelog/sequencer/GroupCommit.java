@@ -2,14 +2,13 @@ package io.tablelog.sequencer;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
-import com.google.common.collect.ImmutableSortedSet;
-import com.google.common.collect.Sets;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Committed;
 import io.tablelog.client.GroupRefusedException;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.service.TableService;
@@ -20,16 +19,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Commits waiting batches in one transaction. The transaction reads every key of the group, so the
  * log refuses it after any concurrent change to them, and it then runs another round.
  */
-final class GroupCommit {
+final class GroupCommit implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupCommit.class);
   private static final int MAX_ROUND_COUNT = 100;
   private static final Duration MAX_HOLD = Duration.ofSeconds(10);
   private static final Duration MIN_RESERVATION = Duration.ofSeconds(2);
@@ -41,34 +42,65 @@ final class GroupCommit {
   /** The batches that this transaction may still commit. */
   private final List<WaitingBatch> members;
 
-  private @Nullable Attempt attempt;
+  private @Nullable GroupPlan plan;
 
-  /** Files, and everything from which they were computed. */
-  private record Attempt(Inputs inputs, Predicate keyPredicate, GroupFiles files) {}
+  /** The edits that the transaction has. */
+  private GroupEdits edits = GroupEdits.NONE;
 
-  private record Inputs(
-      TableDefinition definition, List<WaitingBatch> members, SortedSet<DataFile> matchedFiles) {}
+  /** Whether the read version includes every commit that preceded the members' submission. */
+  private boolean isHeadConfirmed;
 
   GroupCommit(SequencerContext context, Transaction transaction, List<WaitingBatch> batches) {
     this.context = context;
     this.transaction = transaction;
     this.members = new ArrayList<>(batches);
+    transaction.setOperation(Sequencer.OPERATION);
+    transaction.setPreviewListener(context.index()::prefetchFiles);
+  }
+
+  /**
+   * Uploads the files that the group needs if the previous one commits {@code pending}, and nothing
+   * else happens. It rejects no batch, and {@link #commitBatches} checks its result.
+   */
+  void uploadAhead(GroupEdits pending) {
+    try {
+      restartReads(0);
+      completeDuplicates(members);
+      GroupPlan current = updatePlan();
+      if (current != null) {
+        List<StoredRow> rows =
+            current.search.findRows(
+                pending.applyToFiles(transaction.scanFiles(current.keyPredicate)));
+        // A row that the previous group inserts gets its id only with that commit.
+        if (rows.stream()
+                .allMatch(
+                    row ->
+                        row.rowId() != StoredRow.NO_ROW_ID || MarkerFiles.isMarkerFile(row.file()))
+            && applyMembers(current.changes, rows)) {
+          var unused = current.files.uploadFiles();
+        }
+      }
+    } catch (RuntimeException failure) {
+      LOG.debug("The group's files are left to its commit", failure);
+    }
   }
 
   /**
    * Decides the outcome of at least the first batch, and usually of all.
    *
-   * @return the new files that were committed
+   * @param editsListener receives the edits before each attempt to commit them
+   * @return the files that were added
    */
-  List<DataFile> commitBatches() {
-    transaction.setOperation(Sequencer.OPERATION);
-    transaction.requestHold(MAX_HOLD);
+  List<DataFile> commitBatches(Consumer<GroupEdits> editsListener) {
+
+    restartReads(0);
     for (int roundCount = 1; ; ) {
       Stopwatch stopwatch = Stopwatch.createStarted();
-      Attempt current = prepareAttempt();
+      GroupPlan current = prepareAttempt();
       if (current == null) {
         return List.of();
       }
+      editsListener.accept(edits);
       Duration roundDuration = stopwatch.elapsed();
       try {
         Committed committed =
@@ -76,10 +108,10 @@ final class GroupCommit {
                 transaction
                     .getAsync()
                     .commitGroup(members.stream().map(WaitingBatch::member).toList()));
-        JobResult result = current.files().createResult(committed, roundCount);
+        JobResult result =
+            JobResult.createResult(committed, edits.added(), edits.removed(), roundCount);
         members.forEach(member -> member.outcome().complete(result));
-        current.files().cacheVectors(context.index());
-        return current.files().getNewFiles();
+        return edits.added();
       } catch (GroupRefusedException refusal) {
         refusal
             .getDuplicates()
@@ -92,12 +124,23 @@ final class GroupCommit {
         if (roundCount++ == MAX_ROUND_COUNT) {
           throw conflict;
         }
-        if (roundCount > 2 && !transaction.isHolding()) {
-          reserveTurn(current.keyPredicate(), roundDuration, roundCount - 2);
+        if (roundCount > 3 && !transaction.isHolding()) {
+          reserveTurn(current.keyPredicate, roundDuration, roundCount - 3);
         }
-        transaction.advanceReadVersion();
+        if (roundCount == 2) {
+          // One conflict is usually with a job that has just used the table's hold.
+          transaction.requestHold(MAX_HOLD);
+          restartReads(conflict.getConflictingVersion());
+        } else {
+          transaction.advanceReadVersion();
+        }
       }
     }
+  }
+
+  @Override
+  public void close() {
+    transaction.close();
   }
 
   /**
@@ -116,51 +159,65 @@ final class GroupCommit {
    * Gives the transaction the members' files at its read version. Returns null if no member is
    * left.
    */
-  private @Nullable Attempt prepareAttempt() {
-    TableDefinition definition = transaction.getDefinition();
-    removeDuplicates();
-    for (List<ChangeBatch> batches = bindMembers(definition);
-        !batches.isEmpty();
-        batches = bindMembers(definition)) {
-      GroupChanges changes = new GroupChanges(definition, batches);
-      Predicate keyPredicate = changes.getKeys().toPredicate(definition);
-      List<StoredRow> storedRows =
-          context.index().findRows(transaction.getSnapshot(), changes.getKeys(), keyPredicate);
-      Inputs inputs = new Inputs(definition, List.copyOf(members), listFiles(storedRows));
-      // Most conflicts are with files whose bounds overlap the keys, but which hold none of them.
-      if (attempt != null && attempt.inputs().equals(inputs)) {
-        return attempt;
+  private @Nullable GroupPlan prepareAttempt() {
+    while (true) {
+      GroupPlan current = updatePlan();
+      if (members.isEmpty()) {
+        return null;
       }
-      changes.resetStates(storedRows);
-      if (applyMembers(changes)) {
-        GroupFiles files = new GroupFiles(context, changes, transaction.getFileAllocator());
-        if (attempt != null) {
-          attempt.files().cancelEdits(transaction);
-        }
-        files.addEdits(transaction);
-        transaction.setDefinitionCheck(
-            current ->
-                current.equals(definition)
-                    ? Optional.empty()
-                    : Optional.of("The changes were applied under an earlier definition"));
-        attempt = new Attempt(inputs, keyPredicate, files);
-        return attempt;
+      if (current != null && applyMembers(current.changes, findRows(current))) {
+        setEdits(current.files.uploadFiles());
+        return current;
+      }
+      if (!isHeadConfirmed) {
+        restartReads(context.table().getSnapshot().getVersion());
+        isHeadConfirmed = true;
       }
     }
-    return null;
   }
 
-  /** Unlike equality, the order of files also distinguishes their row ids. */
-  private static SortedSet<DataFile> listFiles(List<StoredRow> rows) {
-    Set<DataFile> files = Sets.newIdentityHashSet();
-    rows.forEach(row -> files.add(row.file()));
-    return ImmutableSortedSet.copyOf(files);
+  private List<StoredRow> findRows(GroupPlan current) {
+    List<DataFile> files = transaction.scanFiles(current.keyPredicate);
+    List<StoredRow> rows = current.search.findRows(files);
+    context
+        .index()
+        .retainFiles(
+            transaction.getSnapshot().getVersion(),
+            current.keyPredicate.bindToSchema(transaction.getDefinition().getSchema()),
+            files);
+    return rows;
+  }
+
+  private void setEdits(GroupEdits next) {
+    transaction.cancelRemovals(edits.removed());
+    transaction.cancelAdditions(edits.added());
+    edits = next;
+    transaction.removeFiles(edits.removed());
+    transaction.addFiles(edits.added());
+    TableDefinition definition = transaction.getDefinition();
+    transaction.setDefinitionCheck(
+        current ->
+            current.equals(definition)
+                ? Optional.empty()
+                : Optional.of("The changes were applied under an earlier definition"));
+  }
+
+  private void restartReads(long minVersion) {
+    Transfers.awaitResult(transaction.getAsync().restartReads(minVersion));
+  }
+
+  /** An outdated version could reject a batch that is valid, or that has committed. */
+  private void rejectIfConfirmed(WaitingBatch member, IllegalArgumentException invalid) {
+    if (isHeadConfirmed) {
+      completeDuplicates(List.of(member));
+      member.outcome().completeExceptionally(invalid);
+    }
   }
 
   /** A rerun gets its original version even if its changes are no longer valid. */
-  private void removeDuplicates() {
+  private void completeDuplicates(List<WaitingBatch> batches) {
     List<CompletableFuture<?>> lookups = new ArrayList<>();
-    for (WaitingBatch batch : members) {
+    for (WaitingBatch batch : batches) {
       if (!batch.outcome().isDone() && !batch.member().getBatch().isGenerated()) {
         lookups.add(
             transaction
@@ -178,36 +235,45 @@ final class GroupCommit {
   }
 
   /**
-   * Removes the members that have an outcome or do not fit {@code definition}, and returns the
-   * others' changes.
+   * Removes the members that have an outcome. Returns null if none is left, or if one does not fit
+   * the definition.
    */
-  private List<ChangeBatch> bindMembers(TableDefinition definition) {
+  private @Nullable GroupPlan updatePlan() {
+    members.removeIf(member -> member.outcome().isDone());
+    TableDefinition definition = transaction.getDefinition();
+    if (plan != null
+        && plan.members.equals(members)
+        && plan.changes.getDefinition().equals(definition)) {
+      return plan;
+    }
     List<ChangeBatch> batches = new ArrayList<>();
     for (WaitingBatch member : members) {
       try {
-        if (!member.outcome().isDone()) {
-          batches.add(member.changes().bindToDefinition(definition));
-        }
+        batches.add(member.changes().bindToDefinition(definition));
       } catch (IllegalArgumentException invalid) {
-        member.outcome().completeExceptionally(invalid);
+        rejectIfConfirmed(member, invalid);
       }
     }
-    members.removeIf(member -> member.outcome().isDone());
-    return batches;
+    plan =
+        batches.isEmpty() || batches.size() < members.size()
+            ? null
+            : new GroupPlan(context, transaction, members, batches);
+    return plan;
   }
 
   /**
-   * Returns false if it had to remove members. A batch is rejected only for the state of a
-   * committed version, so one that fails after another member waits for the next transaction.
+   * Returns false if a member is invalid. A batch is rejected only for the state of a committed
+   * version, so one that fails after another member waits for the next transaction.
    */
-  private boolean applyMembers(GroupChanges changes) {
+  private boolean applyMembers(GroupChanges changes, List<StoredRow> storedRows) {
+    changes.resetStates(storedRows);
     for (int index = 0; index < members.size(); index++) {
       try {
         changes.applyBatch(index);
       } catch (IllegalArgumentException invalid) {
         if (index == 0) {
-          members.get(0).outcome().completeExceptionally(invalid);
-        } else {
+          rejectIfConfirmed(members.get(0), invalid);
+        } else if (isHeadConfirmed) {
           members.subList(index, members.size()).clear();
         }
         return false;

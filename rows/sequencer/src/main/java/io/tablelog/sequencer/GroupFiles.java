@@ -1,107 +1,119 @@
 package io.tablelog.sequencer;
 
-import io.tablelog.client.Committed;
 import io.tablelog.client.FileAllocator;
-import io.tablelog.client.Transaction;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableProperties;
-import io.tablelog.jobs.JobResult;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.TableWriter;
 import io.tablelog.parquet.write.WriterOptions;
-import io.tablelog.sequencer.index.KeyIndex;
 import io.tablelog.storage.ObjectStore;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.SortedMap;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** The uploaded files and vectors of one attempt at a group, and their part in its transaction. */
+/**
+ * Uploads the files of one group. An attempt keeps the rows and vectors of earlier ones that are
+ * still right.
+ */
 final class GroupFiles {
-  private final List<DataFile> newFiles = new ArrayList<>();
-  private final List<DataFile> removedFiles = new ArrayList<>();
+  private record VectorInputs(
+      String path, List<DeletionVector.Part> currentParts, RoaringBitmap additional) {}
 
-  /** The removed files that keep a live row, with their new vectors. */
-  private final Map<DataFile, RoaringBitmap> replacements = new LinkedHashMap<>();
+  private final SequencerContext context;
+  private final GroupChanges changes;
+  private final FileAllocator allocator;
+  private final ObjectStore store;
+  private Map<VectorInputs, DeletionVectorWriter.ExtendedVector> uploadedVectors = Map.of();
 
-  /** Uploads the result of {@code changes}. The rows and the vectors are sent concurrently. */
+  /** The files of new rows and of markers, and the states that they were written for. */
+  private List<DataFile> newFiles = List.of();
+
+  private List<KeyState> writtenStates = List.of();
+
   GroupFiles(SequencerContext context, GroupChanges changes, FileAllocator allocator) {
-    TableDefinition definition = changes.getDefinition();
-    ObjectStore store = context.table().getObjectStore();
+    this.context = context;
+    this.changes = changes;
+    this.allocator = allocator;
+    this.store = context.table().getObjectStore();
+  }
+
+  /** Uploads the current result of the changes. The rows and the vectors are sent concurrently. */
+  GroupEdits uploadFiles() {
     long timeMs = context.table().getClock().millis();
+    DeletionVectorWriter writer = new DeletionVectorWriter(store, allocator::allocateVectorPath);
+    Map<VectorInputs, DeletionVectorWriter.ExtendedVector> vectors = new HashMap<>();
+    SortedMap<DataFile, GroupChanges.Deletion> deletions = changes.computeDeletions();
+    List<DataFile> added = new ArrayList<>();
+    deletions.forEach(
+        (file, deletion) -> {
+          if (deletion.additional().getLongCardinality() < file.getLiveRowCount()) {
+            var inputs =
+                new VectorInputs(
+                    file.getPhysicalPath(), deletion.current().parts(), deletion.additional());
+            var vector = uploadedVectors.get(inputs);
+            if (vector == null) {
+              vector = writer.extendVector(file, deletion.current(), deletion.additional(), timeMs);
+            }
+            vectors.put(inputs, vector);
+            added.add(file.withDeletionVector(vector.vector()));
+            context.index().addVector(file, vector.positions());
+          }
+        });
+    var unused = writer.uploadVectors();
+    List<KeyState> states = changes.listStates();
+    boolean keepsRows =
+        states.size() == writtenStates.size()
+            && IntStream.range(0, states.size())
+                .allMatch(index -> states.get(index).hasOutputOf(writtenStates.get(index)));
+    List<DataFile> files = keepsRows ? newFiles : writeRows(writer, timeMs);
+    Transfers.awaitResult(writer.uploadVectors());
+    uploadedVectors = vectors;
+    newFiles = files;
+    writtenStates = states;
+    added.addAll(files);
+    return new GroupEdits(List.copyOf(deletions.keySet()), added);
+  }
+
+  private List<DataFile> writeRows(DeletionVectorWriter vectors, long timeMs) {
+    TableDefinition definition = changes.getDefinition();
     WriterOptions options =
         context.writerOptions().withTargetByteCount(TableProperties.getTargetByteCount(definition));
-    DeletionVectorWriter vectors = new DeletionVectorWriter(store, allocator::allocateVectorPath);
-    changes
-        .computeVectors()
-        .forEach(
-            (file, positions) -> {
-              removedFiles.add(file);
-              if (positions.getLongCardinality() < file.getPhysicalRowCount()) {
-                replacements.put(
-                    file.withDeletionVector(vectors.addVector(file, positions, timeMs)), positions);
-              }
-            });
-    var unused = vectors.uploadVectors();
+    List<DataFile> files = new ArrayList<>();
     try (var writer =
         new TableWriter(definition, store, allocator::allocatePath, options.withLineage(true))) {
+      writer.setSmallFileListener(
+          (file, content) -> context.index().addFile(definition, file, content));
       new NewRowWriter(changes, writer)
           .writeRows(new TableReader(definition, store, context.fileStores()));
       writer.finishOpenFiles();
       if (changes.hasSequenceColumn()) {
-        try (var markers = new MarkerWriter(definition, store, allocator, options)) {
-          writeMarkers(changes, markers);
-          newFiles.addAll(markers.finishFiles(vectors, timeMs));
+        try (var markers = MarkerWriter.createForKeys(definition, store, allocator, options)) {
+          writeMarkers(markers);
+          files.addAll(markers.finishFiles(vectors, timeMs));
         }
+        context.index().prefetchFiles(files);
       }
-      CompletableFuture<Void> vectorUploads = vectors.uploadVectors();
-      newFiles.addAll(writer.finishFiles());
-      Transfers.awaitResult(vectorUploads);
+      var unused = vectors.uploadVectors();
+      files.addAll(writer.finishFiles());
     }
-    context.index().prefetchFiles(newFiles);
+    return files;
   }
 
-  private static void writeMarkers(GroupChanges changes, MarkerWriter markers) {
+  private void writeMarkers(MarkerWriter markers) {
     for (int keyNumber = 0; keyNumber < changes.getKeys().getKeyCount(); keyNumber++) {
       OptionalLong sequence = changes.getState(keyNumber).findDeleteSequence();
       if (sequence.isPresent()) {
         markers.writeMarker(changes.getKeys(), keyNumber, sequence.getAsLong());
       }
     }
-  }
-
-  /** Returns the files of new rows and of markers. */
-  List<DataFile> getNewFiles() {
-    return newFiles;
-  }
-
-  void addEdits(Transaction transaction) {
-    transaction.removeFiles(removedFiles);
-    transaction.addFiles(listAddedFiles());
-  }
-
-  void cancelEdits(Transaction transaction) {
-    transaction.cancelRemovals(removedFiles);
-    transaction.cancelAdditions(listAddedFiles());
-  }
-
-  /** Saves {@code index} from reading the committed vectors. */
-  void cacheVectors(KeyIndex index) {
-    replacements.forEach(index::cacheVector);
-  }
-
-  JobResult createResult(Committed committed, int roundCount) {
-    return JobResult.createResult(committed, listAddedFiles(), removedFiles, roundCount);
-  }
-
-  private List<DataFile> listAddedFiles() {
-    return Stream.concat(newFiles.stream(), replacements.keySet().stream()).toList();
   }
 }

@@ -31,6 +31,8 @@ final class KeyState {
     }
   }
 
+  private @Nullable StoredRow storedRow;
+  private long storedSequence = StoredRow.NO_SEQUENCE;
   private @Nullable StoredRow oldRow;
   private @Nullable Upsert lastUpsert;
   private long sequence = StoredRow.NO_SEQUENCE;
@@ -43,6 +45,25 @@ final class KeyState {
     if (!isMarker && (oldRow == null || PRECEDENCE.compare(row, oldRow) > 0)) {
       oldRow = row;
     }
+    storedRow = oldRow;
+    storedSequence = sequence;
+  }
+
+  /** Returns whether the same changes gave {@code other} the same new row and marker. */
+  boolean hasOutputOf(KeyState other) {
+    if (storedSequence != other.storedSequence) {
+      return false;
+    }
+    if (storedRow == null || other.storedRow == null) {
+      return storedRow == null && other.storedRow == null;
+    }
+    return storedRow.rowId() == other.storedRow.rowId()
+        && (!(hasNewRow() && keepsOldValues())
+            || (storedRow.position() == other.storedRow.position()
+                && storedRow
+                    .file()
+                    .getPhysicalPath()
+                    .equals(other.storedRow.file().getPhysicalPath())));
   }
 
   /** Returns whether a change with {@code changeSequence} is too old to have an effect. */

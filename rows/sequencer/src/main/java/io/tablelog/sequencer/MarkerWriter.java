@@ -1,6 +1,9 @@
 package io.tablelog.sequencer;
 
+import com.google.common.collect.Maps;
 import io.tablelog.client.FileAllocator;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.schema.DecimalType;
@@ -17,6 +20,7 @@ import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
 import io.tablelog.parquet.write.TableWriter;
 import io.tablelog.parquet.write.WriterOptions;
+import io.tablelog.sequencer.index.KeyDigests;
 import io.tablelog.sequencer.index.KeySet;
 import io.tablelog.storage.ObjectStore;
 import java.math.BigDecimal;
@@ -37,24 +41,62 @@ final class MarkerWriter implements AutoCloseable {
   /** For each column of the table, its index among the key and sequence columns, or -1. */
   private final int[] addressIndexes;
 
-  MarkerWriter(
+  private MarkerWriter(
+      TableWriter writer, Map<Field, Object> constants, List<Field> addressColumns) {
+    this.writer = writer;
+    List<Field> columns = writer.getColumns();
+    placeholders = new RowBatch(columns);
+    placeholders.appendRow(
+        columns.stream()
+            .map(
+                column ->
+                    constants.containsKey(column)
+                        ? constants.get(column)
+                        : createPlaceholder(column))
+            .toArray());
+    keyColumnCount = addressColumns.size() - 1;
+    addressIndexes = columns.stream().mapToInt(addressColumns::indexOf).toArray();
+  }
+
+  static MarkerWriter createForKeys(
       TableDefinition definition,
       ObjectStore store,
       FileAllocator allocator,
       WriterOptions options) {
     PrimaryKey key = definition.findPrimaryKey().orElseThrow();
-    List<Field> columns = definition.getSchema().getFields();
-    writer =
+    return new MarkerWriter(
         new TableWriter(
             definition,
             store,
             () -> MarkerFiles.derivePath(allocator.allocatePath(), key),
-            options);
-    placeholders = new RowBatch(columns);
-    placeholders.appendRow(columns.stream().map(MarkerWriter::createPlaceholder).toArray());
-    keyColumnCount = key.fieldIds().size();
-    addressIndexes =
-        columns.stream().mapToInt(ChangeBatch.listAddressColumns(definition)::indexOf).toArray();
+            options),
+        Map.of(),
+        ChangeBatch.listAddressColumns(definition));
+  }
+
+  /** Returns a writer whose keys are {@link KeyDigests}. */
+  static MarkerWriter createForDigests(
+      TableDefinition definition, ObjectStore store, FileAllocator allocator) {
+    PrimaryKey key = definition.findPrimaryKey().orElseThrow();
+    return new MarkerWriter(
+        new TableWriter(
+            definition,
+            store,
+            () -> MarkerFiles.deriveDigestPath(allocator.allocatePath(), key),
+            WriterOptions.DEFAULT.withLineage(true)),
+        Maps.toMap(ChangeBatch.listAddressColumns(definition), column -> createZero(column.type())),
+        KeyDigests.COLUMNS);
+  }
+
+  /** Matches the rows of {@link #createForDigests}, whose key and sequence columns are all zero. */
+  static Predicate matchDigestFiles(TableDefinition definition) {
+    return Predicates.and(
+        ChangeBatch.listAddressColumns(definition).stream()
+            .map(
+                column ->
+                    Predicates.equal(
+                        column.name(), Value.of(column.type(), createZero(column.type()))))
+            .toList());
   }
 
   void writeMarker(KeySet keys, int keyNumber, long sequence) {
@@ -96,10 +138,11 @@ final class MarkerWriter implements AutoCloseable {
   }
 
   private static @Nullable Object createPlaceholder(Field field) {
-    Type type = field.type();
-    if (field.nullable()) {
-      return null;
-    } else if (type instanceof StructType struct) {
+    return field.nullable() ? null : createZero(field.type());
+  }
+
+  private static Object createZero(Type type) {
+    if (type instanceof StructType struct) {
       return struct.fields().stream().map(MarkerWriter::createPlaceholder).toList();
     } else if (type.isNested()) {
       return type instanceof MapType ? Map.of() : List.of();

@@ -7,7 +7,6 @@ import com.google.common.primitives.Ints;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.parquet.batch.RowBatch;
-import io.tablelog.parquet.copy.RowOrder;
 import io.tablelog.parquet.read.DataFileReader;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.write.TableWriter;
@@ -16,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -49,11 +47,10 @@ final class NewRowWriter {
   }
 
   void writeRows(TableReader reader) {
-    RowBatch keys = changes.getKeys().getKeys();
+
     Map<DataFile, Map<Integer, KeyState>> partialRows = new TreeMap<>();
     // Sorted keys compress better, and give a lookup narrow page bounds.
-    for (int keyNumber :
-        new RowOrder(IntStream.range(0, keys.getFields().size()).toArray()).sortRows(keys)) {
+    for (int keyNumber : changes.getKeys().sortKeys()) {
       KeyState state = changes.getState(keyNumber);
       if (state.hasNewRow() && state.keepsOldValues()) {
         StoredRow old = requireNonNull(state.findOldRow());

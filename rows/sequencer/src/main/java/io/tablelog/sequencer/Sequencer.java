@@ -7,16 +7,20 @@ import com.google.common.util.concurrent.Monitor;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.tablelog.client.GroupedBatch;
 import io.tablelog.client.LeaseClosedException;
+import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
-import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.file.Partition;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.parquet.store.DamagedObjectException;
 import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.sequencer.index.KeyIndex;
+import io.tablelog.sequencer.index.KeySet;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +28,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +60,7 @@ public final class Sequencer implements AutoCloseable {
   private final TransactionSource transactions;
   private final Runnable idleListener;
 
-  // Only the worker uses these.
+  // Only the thread that commits uses these.
   private final Set<Partition> markerPartitions = new HashSet<>();
   private CompletableFuture<Void> markerCompaction = CompletableFuture.completedFuture(null);
 
@@ -64,6 +70,9 @@ public final class Sequencer implements AutoCloseable {
   private final BatchQueue queue = new BatchQueue();
   private boolean hasWorker;
   private boolean isClosed;
+
+  /** Whether {@link #warmUp} was called during the current idle timeout. */
+  private volatile boolean isStandby;
 
   /**
    * The caller closes {@code fileStores}, which has the table's imported files, after the
@@ -93,17 +102,41 @@ public final class Sequencer implements AutoCloseable {
             requireNonNull(changes), requireNonNull(member), new CompletableFuture<>());
     monitor.enter();
     try {
-      checkState(!isClosed, "The sequencer is closed");
-      if (!hasWorker) {
-        THREADS.execute(this::runWorker);
-        hasWorker = true;
-      }
+
+      startWorker();
       queue.addBatch(batch);
     } finally {
       monitor.leave();
     }
     // A caller's callback must not delay the other batches.
     return batch.outcome().whenCompleteAsync((result, failure) -> {}, THREADS);
+  }
+
+  /** Loads the part of the index that {@code changes} would need, and commits nothing. */
+  CompletableFuture<Void> warmUp(ChangeBatch changes) {
+    monitor.enter();
+    try {
+      // The worker discards the index when it has been idle.
+      startWorker();
+      isStandby = true;
+    } finally {
+      monitor.leave();
+    }
+    return CompletableFuture.runAsync(
+        () -> {
+          Snapshot head = context.table().getSnapshot();
+          TableDefinition definition = head.getDefinition();
+          KeySet keys =
+              new GroupChanges(definition, List.of(changes.bindToDefinition(definition))).getKeys();
+          Predicate predicate = keys.toPredicate(definition);
+          List<DataFile> files = head.scanFiles(predicate);
+          var unused = context.index().startSearch(definition, keys).findRows(files);
+          context
+              .index()
+              .retainFiles(
+                  head.getVersion(), predicate.bindToSchema(definition.getSchema()), files);
+        },
+        THREADS);
   }
 
   /** Waits until every submitted batch has its outcome, and frees the index. */
@@ -127,20 +160,60 @@ public final class Sequencer implements AutoCloseable {
     }
   }
 
+  private void startWorker() {
+    checkState(!isClosed, "The sequencer is closed");
+    if (!hasWorker) {
+      THREADS.execute(this::runWorker);
+      hasWorker = true;
+    }
+  }
+
   private void runWorker() {
     do {
+      isStandby = false;
       for (List<WaitingBatch> group = takeGroup(INDEX_IDLE_TIMEOUT);
           !group.isEmpty();
           group = takeGroup(INDEX_IDLE_TIMEOUT)) {
-        for (; !group.isEmpty(); group = takeGroup(LEASE_IDLE_TIMEOUT)) {
-          commitGroup(group);
-        }
+        commitGroups(group);
         transactions.releaseLease();
       }
       markerCompaction.join();
-      context.index().clearCache();
     } while (!tryStopWorker());
     idleListener.run();
+  }
+
+  /**
+   * Commits groups until the queue stays empty. Each uploads its files while the previous one
+   * commits.
+   */
+  private void commitGroups(List<WaitingBatch> firstGroup) {
+    CompletableFuture<Void> previousCommit = CompletableFuture.completedFuture(null);
+    GroupEdits previousEdits = GroupEdits.NONE;
+    for (var next = firstGroup; !next.isEmpty(); next = takeGroup(LEASE_IDLE_TIMEOUT)) {
+      List<WaitingBatch> group = next;
+      CompletableFuture<GroupCommit> prepared =
+          CompletableFuture.completedFuture(
+                  previousCommit.isDone() ? GroupEdits.NONE : previousEdits)
+              .thenApply(pending -> prepareGroup(group, pending));
+      previousCommit.join();
+      CompletableFuture<GroupEdits> edits = new CompletableFuture<>();
+      previousCommit =
+          CompletableFuture.runAsync(() -> commitGroup(group, prepared, edits::complete), THREADS)
+              .whenComplete((unused, failure) -> edits.complete(GroupEdits.NONE));
+      previousEdits = edits.join();
+    }
+    previousCommit.join();
+  }
+
+  private GroupCommit prepareGroup(List<WaitingBatch> batches, GroupEdits pending) {
+    GroupCommit commit = new GroupCommit(context, transactions.beginTransaction(), batches);
+    try {
+      commit.uploadAhead(pending);
+      return commit;
+    } catch (Error failure) {
+      commit.close();
+      throw failure;
+    }
   }
 
   /** Returns no batch after {@code timeout}, or if the sequencer is closed and has none left. */
@@ -159,7 +232,10 @@ public final class Sequencer implements AutoCloseable {
   private boolean tryStopWorker() {
     monitor.enter();
     try {
-      hasWorker = !queue.isEmpty();
+      hasWorker = !queue.isEmpty() || (isStandby && !isClosed);
+      if (!hasWorker) {
+        context.index().clearCache();
+      }
       return !hasWorker;
     } finally {
       monitor.leave();
@@ -167,12 +243,19 @@ public final class Sequencer implements AutoCloseable {
   }
 
   /** Gives every batch of {@code group} its outcome. */
-  private void commitGroup(List<WaitingBatch> group) {
+  private void commitGroup(
+      List<WaitingBatch> group,
+      @Nullable CompletableFuture<GroupCommit> prepared,
+      Consumer<GroupEdits> editsListener) {
     int leaseCount = 1;
-    for (List<WaitingBatch> batches = group; !batches.isEmpty(); batches = listUndecided(batches)) {
-      try (Transaction transaction = transactions.beginTransaction()) {
-        transaction.setPreviewListener(context.index()::prefetchFiles);
-        compactMarkers(new GroupCommit(context, transaction, batches).commitBatches());
+    for (List<WaitingBatch> batches = group;
+        !batches.isEmpty();
+        batches = listUndecided(batches), prepared = null) {
+      try (GroupCommit commit =
+          prepared == null
+              ? prepareGroup(batches, GroupEdits.NONE)
+              : Transfers.awaitResult(prepared)) {
+        compactMarkers(commit.commitBatches(editsListener));
       } catch (RuntimeException | Error failure) {
         if (!(failure instanceof LeaseClosedException && leaseCount++ < MAX_LEASE_COUNT)) {
           isolateFailure(listUndecided(batches), failure);
@@ -186,8 +269,8 @@ public final class Sequencer implements AutoCloseable {
     if (batches.size() > 1
         && (failure instanceof IllegalArgumentException
             || failure instanceof DamagedObjectException)) {
-      commitGroup(batches.subList(0, batches.size() / 2));
-      commitGroup(batches.subList(batches.size() / 2, batches.size()));
+      commitGroup(batches.subList(0, batches.size() / 2), null, edits -> {});
+      commitGroup(batches.subList(batches.size() / 2, batches.size()), null, edits -> {});
       return;
     }
     if (failure instanceof Error) {

@@ -6,7 +6,6 @@ import io.tablelog.client.Table;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.write.WriterOptions;
-import io.tablelog.sequencer.index.HashKeyIndex;
 import io.tablelog.sequencer.index.IndexMemory;
 import io.tablelog.sequencer.index.KeyIndex;
 import java.util.HashMap;
@@ -26,17 +25,25 @@ final class SharedSequencers {
    */
   static synchronized CompletableFuture<JobResult> submitBatch(
       Table table, Map<String, String> environment, ChangeBatch changes, GroupedBatch member) {
-    return SEQUENCERS
-        .computeIfAbsent(
-            new TableKey(table.getCatalog(), table.getName(), table.getAsync().getIncarnation()),
-            key -> {
-              FileStores fileStores = new FileStores(environment);
-              KeyIndex index = new HashKeyIndex(table, fileStores, IndexMemory.SHARED);
-              return new Sequencer(
-                  new SequencerContext(table, fileStores, WriterOptions.DEFAULT, index),
-                  () -> removeIfIdle(key, fileStores));
-            })
-        .submitBatch(changes, member);
+    return getSequencer(table, environment).submitBatch(changes, member);
+  }
+
+  /** Loads the part of the index that {@code changes} would need, and commits nothing. */
+  static synchronized CompletableFuture<Void> warmUp(
+      Table table, Map<String, String> environment, ChangeBatch changes) {
+    return getSequencer(table, environment).warmUp(changes);
+  }
+
+  private static Sequencer getSequencer(Table table, Map<String, String> environment) {
+    return SEQUENCERS.computeIfAbsent(
+        new TableKey(table.getCatalog(), table.getName(), table.getAsync().getIncarnation()),
+        key -> {
+          FileStores fileStores = new FileStores(environment);
+          KeyIndex index = new KeyIndex(table, fileStores, IndexMemory.SHARED);
+          return new Sequencer(
+              new SequencerContext(table, fileStores, WriterOptions.DEFAULT, index),
+              () -> removeIfIdle(key, fileStores));
+        });
   }
 
   private static synchronized void removeIfIdle(TableKey key, FileStores fileStores) {

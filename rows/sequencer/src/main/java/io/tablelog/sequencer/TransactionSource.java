@@ -3,18 +3,22 @@ package io.tablelog.sequencer;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.parquet.store.Transfers;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Begins a sequencer's transactions. Opening a lease takes a log write, so while groups follow each
- * other, the next transaction's lease opens during the current group's uploads. Not thread-safe.
+ * other, the leases of the next ones open ahead. Thread-safe.
  */
 final class TransactionSource {
+  /** A lease may wait for one log object before its own, which together outlast a short cycle. */
+  private static final int PREPARED_COUNT = 2;
+
   private final Table table;
   private final Executor executor;
-  private @Nullable CompletableFuture<Transaction> next;
+  private final Queue<CompletableFuture<Transaction>> prepared = new ArrayDeque<>();
   private boolean isBusy;
 
   TransactionSource(Table table, Executor executor) {
@@ -22,30 +26,28 @@ final class TransactionSource {
     this.executor = executor;
   }
 
-  /** Returns a transaction whose read version includes every commit before this call. */
-  Transaction beginTransaction() {
-    CompletableFuture<Transaction> prepared = next;
-    next = isBusy ? CompletableFuture.supplyAsync(table::beginTransaction, executor) : null;
+  /** Returns a transaction whose read version may be a few seconds old. */
+  synchronized Transaction beginTransaction() {
+    CompletableFuture<Transaction> next = prepared.poll();
+    while (isBusy && prepared.size() < PREPARED_COUNT) {
+      prepared.add(CompletableFuture.supplyAsync(table::beginTransaction, executor));
+    }
     isBusy = true;
-    if (prepared == null || prepared.isCompletedExceptionally()) {
-      return table.beginTransaction();
-    }
-    Transaction transaction = Transfers.awaitResult(prepared);
-    try {
-      transaction.advanceReadVersion();
-      return transaction;
-    } catch (RuntimeException e) {
-      transaction.close();
-      throw e;
-    }
+    return next == null || next.isCompletedExceptionally()
+        ? table.beginTransaction()
+        : Transfers.awaitResult(next);
   }
 
-  /** Closes the prepared transaction, so that an idle sequencer pins no version. */
-  void releaseLease() {
-    if (next != null) {
-      next.thenAccept(Transaction::close).exceptionally(neverOpened -> null).join();
-    }
-    next = null;
+  /** Closes the prepared transactions, so that an idle sequencer pins no version. */
+  synchronized void releaseLease() {
+    prepared.stream()
+        .map(
+            next ->
+                next.thenAcceptAsync(Transaction::close, executor)
+                    .exceptionally(neverOpened -> null))
+        .toList()
+        .forEach(CompletableFuture::join);
+    prepared.clear();
     isBusy = false;
   }
 }

@@ -24,8 +24,8 @@ import io.tablelog.jobs.compaction.LocalGroupCopier;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.WriterOptions;
-import io.tablelog.sequencer.index.HashKeyIndex;
 import io.tablelog.sequencer.index.IndexMemory;
+import io.tablelog.sequencer.index.KeyIndex;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.BitSet;
@@ -83,7 +83,7 @@ final class SequencerTest {
   }
 
   @Test
-  void ignoresLateUpsertAfterDeleteUntilPurge() {
+  void ignoresLateUpsertAfterDeleteAndPurge() {
     createTable("seen", "tag");
     commitChange(batch -> batch.addUpsert(Map.of("id", 1, "tag", "first", "seen", 10)));
     commitChange(batch -> batch.addDelete(Map.of("id", 1, "seen", 30)));
@@ -100,9 +100,14 @@ final class SequencerTest {
     assertThat(table.getSnapshot().getRowCount()).isZero();
 
     compactFiles(CompactionScope.DELETED_ROWS);
-    assertThat(table.getSnapshot().getFileCount()).isZero();
-    commitChange(lateUpsert);
-    assertThat(readTags(1)).containsExactly("late");
+    assertThat(new MarkerEraser(table, fileStores).eraseKeys()).isOne();
+    assertThat(table.getSnapshot().scanFiles(Predicates.equal("id", 1))).isEmpty();
+    commitChange(
+        lateUpsert.andThen(batch -> batch.addUpsert(Map.of("id", 2, "tag", "other", "seen", 20))));
+    assertThat(readTags(1)).isEmpty();
+    assertThat(readTags(2)).containsExactly("other");
+    commitChange(batch -> batch.addUpsert(Map.of("id", 1, "tag", "again", "seen", 30)));
+    assertThat(readTags(1)).containsExactly("again");
   }
 
   @Test
@@ -317,7 +322,7 @@ final class SequencerTest {
         handle,
         fileStores,
         WriterOptions.DEFAULT,
-        new HashKeyIndex(handle, fileStores, new IndexMemory(1 << 24)));
+        new KeyIndex(handle, fileStores, new IndexMemory(1 << 24)));
   }
 
   private static Consumer<ChangeBatchBuilder> addUpsert(long id, String tag) {

@@ -31,7 +31,7 @@ final class Modules {
           entry("rows/planner", List.of("rows/jobs")),
           entry("rows/sequencer", List.of("rows/planner")),
           entry("rows/data", List.of("rows/sequencer")),
-          entry("rows/maintenance", List.of("rows/jobs")),
+          entry("rows/maintenance", List.of("rows/sequencer")),
           entry("server/iceberg", List.of("rows/parquet")),
           entry("server", List.of("rows/maintenance", "rows/sequencer", "server/iceberg")),
           entry("connectors/spark", List.of("rows/planner")),

@@ -5,6 +5,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.DataChange;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,11 +51,16 @@ final class FileModel {
       loop.checkInvariant(filesByPath.put(path, content) == null, "a path is live twice", path);
       checkLineage(content.file(), version);
       if (change.getKind() != DataChange.Kind.RESTORE) {
-        newPaths.addAll(content.file().listObjectPaths());
+        List<String> paths = new ArrayList<>(content.file().listObjectPaths());
         if (removed.containsKey(path)) {
-          newPaths.remove(path);
+          paths.remove(path);
           checkReplacement(removed.get(path), content);
+          content.file().findDeletionVector().stream()
+              .flatMap(vector -> vector.earlierParts().stream())
+              .filter(removed.get(path).file().listVectorParts()::contains)
+              .forEach(part -> paths.remove(part.path()));
         }
+        newPaths.addAll(paths);
       }
     }
     for (String path : newPaths) {

@@ -30,9 +30,7 @@ record FileRows(DataFile file, List<TrackedRow> rows, BitSet deletedPositions) {
     }
     return readObject(store, path)
         .thenCombine(
-            file.findDeletionVector()
-                .map(vector -> readVector(store, vector))
-                .orElseGet(() -> completedFuture(new BitSet())),
+            readParts(store, file.listVectorParts()),
             (bytes, positions) -> new FileRows(file, decodeRows(file, bytes), positions));
   }
 
@@ -60,12 +58,21 @@ record FileRows(DataFile file, List<TrackedRow> rows, BitSet deletedPositions) {
         .toList();
   }
 
-  private static CompletableFuture<BitSet> readVector(ObjectStore store, DeletionVector vector) {
-    return readObject(store, vector.path())
-        .thenApply(
-            bytes ->
-                BitSet.valueOf(
-                    ByteBuffer.wrap(bytes, (int) vector.offset(), (int) vector.byteCount())));
+  /** Returns the union of {@code parts}. */
+  static CompletableFuture<BitSet> readParts(ObjectStore store, List<DeletionVector.Part> parts) {
+    CompletableFuture<BitSet> union = completedFuture(new BitSet());
+    for (DeletionVector.Part part : parts) {
+      union =
+          union.thenCombine(
+              readObject(store, part.path()),
+              (positions, bytes) -> {
+                positions.or(
+                    BitSet.valueOf(
+                        ByteBuffer.wrap(bytes, (int) part.offset(), (int) part.byteCount())));
+                return positions;
+              });
+    }
+    return union;
   }
 
   private static CompletableFuture<byte[]> readObject(ObjectStore store, String path) {

@@ -1,5 +1,6 @@
 package io.tablelog.verification;
 
+import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
@@ -51,6 +52,11 @@ final class FormatModel {
     loop.checkInvariant(
         record.getEntry().getMembersCount() == 0 || readerFeatures.contains("batch-groups"),
         "a group precedes its feature");
+    loop.checkInvariant(
+        readerFeatures.contains("vector-parts")
+            || FileList.fromBytes(record.getEntry().getData().getAdded().getInlineFiles()).stream()
+                .allMatch(file -> file.listVectorParts().size() <= 1),
+        "a vector of several parts precedes its feature");
     if (record.hasUpgradeFormat() && addedFeatures.isEmpty() && addedWriterFeatures.isEmpty()) {
       loop.checkInvariant(!isUpgraded(), "the table was upgraded twice", headVersion);
       lastOldVersion = headVersion;

@@ -16,6 +16,8 @@ import io.tablelog.verification.ReferenceModel.Intent;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -193,17 +195,49 @@ class RewriteJob {
     if (files.isEmpty()) {
       return completedFuture(null);
     }
+    return Futures.collectResults(
+            files.stream()
+                .map(
+                    content ->
+                        FileRows.readParts(table.table.getObjectStore(), chooseKeptParts(content)))
+                .toList())
+        .thenCompose(keptPositions -> writeParts(files, keptPositions.iterator()));
+  }
+
+  private CompletableFuture<Void> writeParts(List<FileRows> files, Iterator<BitSet> keptPositions) {
     String path = transaction.getFileAllocator().allocateVectorPath();
     ByteArrayOutputStream object = new ByteArrayOutputStream();
     for (FileRows content : files) {
-      byte[] blob = content.deletedPositions().toByteArray();
+      BitSet positions = (BitSet) content.deletedPositions().clone();
+      positions.andNot(keptPositions.next());
+      byte[] blob = positions.toByteArray();
       transaction.replaceVector(
           content.file(),
           new DeletionVector(
-              path, object.size(), blob.length, content.deletedPositions().cardinality(), 0));
+              path,
+              object.size(),
+              blob.length,
+              content.deletedPositions().cardinality(),
+              0,
+              chooseKeptParts(content)));
       object.writeBytes(blob);
     }
     return table.table.getObjectStore().putObject(path, object.toByteArray());
+  }
+
+  /** Keeps all committed parts, or merges the newest ones, depending on the deleted positions. */
+  private static List<DeletionVector.Part> chooseKeptParts(FileRows content) {
+    DataFile file = content.file();
+    if (!file.hasLineage()
+        || content.deletedPositions().cardinality() == file.getDeletedRowCount()) {
+      return List.of();
+    }
+    return file.listVectorParts().stream()
+        .limit(
+            Math.floorMod(
+                content.deletedPositions().hashCode() + file.computePathHash(),
+                DeletionVector.MAX_PART_COUNT))
+        .toList();
   }
 
   /** Returns those of {@code files} that have a live row for which {@code condition} holds. */

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class CommitTurn {
   private static final int MAX_UNRESERVED_REFUSAL_COUNT = 5;
+  private static final int MAX_LOST_HOLD_COUNT = 2;
   private static final Duration MAX_UNRESERVED_TIME = Duration.ofSeconds(15);
 
   /** Doubles with each reservation, until it outlasts the older reservations of statements. */
@@ -71,8 +72,8 @@ final class CommitTurn {
     }
   }
 
-  private boolean usesHolds() {
-    return hasMetGroup && transaction.getLostHoldCount() == 0;
+  boolean usesHolds() {
+    return hasMetGroup && transaction.getLostHoldCount() < MAX_LOST_HOLD_COUNT;
   }
 
   private void reserveTurn(Predicate partitions) {

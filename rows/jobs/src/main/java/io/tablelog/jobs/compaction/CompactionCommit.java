@@ -13,6 +13,8 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.jobs.FileGroups;
 import io.tablelog.parquet.copy.FileCopy;
+import io.tablelog.parquet.copy.RowPermutation;
+import io.tablelog.parquet.deletion.DeletedPositions;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.FileStores;
@@ -21,6 +23,7 @@ import io.tablelog.storage.ObjectStore;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,10 +37,16 @@ import org.roaringbitmap.RoaringBitmap;
  * inputs meanwhile are deleted from the outputs too, by deletion vectors.
  */
 final class CompactionCommit {
+  /** A larger compaction reads the row ids of its sorted outputs for each attempt. */
+  private static final long MAX_PERMUTED_ROW_COUNT =
+      Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8 / RowPermutation.PEAK_ROW_BYTE_COUNT);
+
   private final Transaction transaction;
   private final ObjectStore store;
   private final TableReader reader;
   private final Instant readTime;
+  private final IdentityHashMap<FileCopy, OutputMasks> masksByCopy = new IdentityHashMap<>();
+  private final Map<String, List<DeletedPositions>> knownVectorsByPath = new HashMap<>();
 
   /**
    * A copy as of the transaction's read version.
@@ -93,6 +102,11 @@ final class CompactionCommit {
         transaction.cancelAdditions(outputs);
         if (!reader.getDefinition().getSchema().equals(transaction.getDefinition().getSchema())) {
           break;
+        }
+        if (turn.usesHolds()
+            && copies.stream().filter(FileCopy::isSorted).mapToLong(FileCopy::getRowCount).sum()
+                <= MAX_PERMUTED_ROW_COUNT) {
+          groups.forEach(group -> getMasks(group.copy()).loadPermutation());
         }
         groups = updateGroups(groups);
       }
@@ -195,9 +209,18 @@ final class CompactionCommit {
     }
     Streams.forEachPair(
         changedFiles.stream(),
-        Transfers.awaitResult(reader.getVectorReader().readVectors(changedFiles)).stream(),
-        (file, deleted) ->
-            livePositions.put(file.getPhysicalPath(), TableReader.getLivePositions(file, deleted)));
+        Transfers.awaitResult(
+            reader
+                .getVectorReader()
+                .readPositions(
+                    changedFiles,
+                    file -> knownVectorsByPath.getOrDefault(file.getPhysicalPath(), List.of())))
+            .stream(),
+        (file, deleted) -> {
+          knownVectorsByPath.put(file.getPhysicalPath(), List.of(deleted));
+          livePositions.put(
+              file.getPhysicalPath(), TableReader.getLivePositions(file, deleted.computeUnion()));
+        });
     return livePositions;
   }
 
@@ -219,12 +242,16 @@ final class CompactionCommit {
     return Optional.of(deleted);
   }
 
+  private OutputMasks getMasks(FileCopy copy) {
+    return masksByCopy.computeIfAbsent(copy, unused -> new OutputMasks(copy, reader));
+  }
+
   private List<DataFile> maskOutputs(
       FileCopy copy, List<RoaringBitmap> deletedPositions, DeletionVectorWriter vectors) {
     List<DataFile> outputs = new ArrayList<>();
     Streams.forEachPair(
         copy.outputs().stream(),
-        copy.translatePositions(deletedPositions, reader).stream(),
+        getMasks(copy).computeMasks(deletedPositions).stream(),
         (output, deleted) -> {
           if (deleted.isEmpty()) {
             outputs.add(output);

@@ -57,7 +57,8 @@ record CompactionPlanner(
     Map<DataFile, Instant> purgeTimes = new HashMap<>();
     deadlines.forEach(
         (file, deadline) -> purgeTimes.put(file, purgeSchedule.computeDueTime(file, deadline)));
-    Set<DataFile> dueFiles = Maps.filterValues(purgeTimes, this::isPurgeDue).keySet();
+    Set<DataFile> dueFiles =
+        Maps.filterEntries(purgeTimes, due -> isPurgeDue(due.getKey(), due.getValue())).keySet();
     Instant idleTime = lastWriteTime.plus(idleTimeout);
     // A copy drops delete markers, so only a purge may take their files.
     Set<DataFile> rowFiles = Sets.filter(remaining, file -> !MarkerFiles.isMarkerFile(file));
@@ -211,8 +212,10 @@ record CompactionPlanner(
         && (isIdle || !isSmall(file) || file.getByteCount() > TINY_BYTE_COUNT);
   }
 
-  private boolean isPurgeDue(Instant dueTime) {
-    return options.scope() == CompactionScope.DELETED_ROWS || !dueTime.isAfter(now);
+  /** Removing a marker before it expires would let a late upsert revive its row. */
+  private boolean isPurgeDue(DataFile file, Instant dueTime) {
+    return (options.scope() == CompactionScope.DELETED_ROWS && !MarkerFiles.isMarkerFile(file))
+        || !dueTime.isAfter(now);
   }
 
   private static Instant findEarliest(Stream<Instant> times) {

@@ -4,6 +4,7 @@ import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.core.cleanup.ColumnDrop;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.log.LogCache;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.runtime.Futures;
@@ -48,6 +49,10 @@ public record DroppedColumnSearch(
    * Yields the oldest drop of a field that {@code file} stores. Fails if its footer is unreadable.
    */
   public CompletableFuture<Optional<ColumnDrop>> findOldestDrop(DataFile file) {
+    // A marker has values only in the columns of a key, and expires before a later drop is due.
+    if (MarkerFiles.isMarkerFile(file)) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
     return Futures.callOperation(
             () -> {
               FileStores.StoredFile stored =

@@ -15,6 +15,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ObjIntConsumer;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
@@ -58,22 +61,35 @@ public record FileCopy(
       List<RoaringBitmap> inputPositions, TableReader reader) {
     return isSorted && !inputPositions.stream().allMatch(RoaringBitmap::isEmpty)
         ? translateByRowId(inputPositions, reader)
-        : translateByRank(inputPositions);
+        : translateByRank(inputPositions, LongUnaryOperator.identity());
   }
 
-  private List<RoaringBitmap> translateByRank(List<RoaringBitmap> inputPositions) {
+  /** Like the other form, for a sorted copy whose {@code permutation} is known. */
+  public List<RoaringBitmap> translatePositions(
+      List<RoaringBitmap> inputPositions, RowPermutation permutation) {
+    return translateByRank(inputPositions, permutation::getOutputRank);
+  }
+
+  public long getRowCount() {
+    return outputs.stream().mapToLong(DataFile::getPhysicalRowCount).sum();
+  }
+
+  private List<RoaringBitmap> translateByRank(
+      List<RoaringBitmap> inputPositions, LongUnaryOperator getOutputRank) {
     List<RoaringBitmap> translated = outputs.stream().map(output -> new RoaringBitmap()).toList();
     long inputStart = 0;
+    NavigableMap<Long, RoaringBitmap> outputsByStart = new TreeMap<>();
     long outputStart = 0;
-    int outputIndex = 0;
+    for (int outputIndex = 0; outputIndex < outputs.size(); outputIndex++) {
+      outputsByStart.put(outputStart, translated.get(outputIndex));
+      outputStart += outputs.get(outputIndex).getPhysicalRowCount();
+    }
     for (int inputIndex = 0; inputIndex < inputs.size(); inputIndex++) {
       RoaringBitmap copied = copiedPositions.get(inputIndex);
       for (int position : inputPositions.get(inputIndex)) {
-        long rowIndex = inputStart + copied.rankLong(position) - 1;
-        while (rowIndex - outputStart >= outputs.get(outputIndex).getPhysicalRowCount()) {
-          outputStart += outputs.get(outputIndex++).getPhysicalRowCount();
-        }
-        translated.get(outputIndex).add((int) (rowIndex - outputStart));
+        long rank = getOutputRank.applyAsLong(inputStart + copied.rankLong(position) - 1);
+        Map.Entry<Long, RoaringBitmap> output = requireNonNull(outputsByStart.floorEntry(rank));
+        output.getValue().add((int) (rank - output.getKey()));
       }
       inputStart += copied.getLongCardinality();
     }

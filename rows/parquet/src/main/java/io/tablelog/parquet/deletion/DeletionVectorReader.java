@@ -1,7 +1,9 @@
 package io.tablelog.parquet.deletion;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Streams;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.runtime.Futures;
@@ -11,11 +13,13 @@ import io.tablelog.parquet.store.FileStores.StoredFile;
 import io.tablelog.parquet.store.RangeReader;
 import io.tablelog.storage.ObjectStore;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Reads the positions of files' deleted rows. Thread-safe. The caller owns each bitmap. */
@@ -36,46 +40,74 @@ public final class DeletionVectorReader {
 
   /** Returns a bitmap for each of {@code files}. Close vectors of one object share a request. */
   public CompletableFuture<List<RoaringBitmap>> readVectors(List<DataFile> files) {
-    RoaringBitmap[] bitmaps = new RoaringBitmap[files.size()];
-    Map<String, Map<Integer, DeletionVector>> vectorsByPath = new LinkedHashMap<>();
-    for (int index = 0; index < bitmaps.length; index++) {
-      DeletionVector vector = files.get(index).findDeletionVector().orElse(null);
-      if (vector == null) {
-        bitmaps[index] = new RoaringBitmap();
-      } else {
-        vectorsByPath.computeIfAbsent(vector.path(), path -> new TreeMap<>()).put(index, vector);
+    return readPositions(files, file -> List.of())
+        .thenApply(vectors -> vectors.stream().map(DeletionVectorReader::mergeParts).toList());
+  }
+
+  /**
+   * Returns the positions of each of {@code files}, and reads only the parts that {@code getKnown}
+   * lacks.
+   */
+  public CompletableFuture<List<DeletedPositions>> readPositions(
+      List<DataFile> files, Function<DataFile, List<DeletedPositions>> getKnown) {
+    List<List<DeletionVector.Part>> vectors =
+        files.stream().map(DataFile::listVectorParts).toList();
+    Map<DeletionVector.Part, RoaringBitmap> bitmaps = new ConcurrentHashMap<>();
+    Map<String, List<DeletionVector.Part>> unreadByPath = new LinkedHashMap<>();
+    for (int index = 0; index < files.size(); index++) {
+      for (DeletedPositions known : getKnown.apply(files.get(index))) {
+        Streams.forEachPair(known.parts().stream(), known.bitmaps().stream(), bitmaps::put);
+      }
+      for (DeletionVector.Part part : vectors.get(index)) {
+        if (!bitmaps.containsKey(part)) {
+          unreadByPath.computeIfAbsent(part.path(), path -> new ArrayList<>()).add(part);
+        }
       }
     }
     return Futures.mapConcurrently(
-            List.copyOf(vectorsByPath.entrySet()),
+            List.copyOf(unreadByPath.entrySet()),
             OBJECT_CONCURRENCY,
             object -> readObject(object.getKey(), object.getValue(), bitmaps))
-        .thenApply(unused -> List.of(bitmaps));
+        .thenApply(
+            unused ->
+                vectors.stream()
+                    .map(
+                        parts ->
+                            new DeletedPositions(parts, parts.stream().map(bitmaps::get).toList()))
+                    .toList());
+  }
+
+  private static RoaringBitmap mergeParts(DeletedPositions positions) {
+    RoaringBitmap union = positions.computeUnion();
+    checkState(
+        union.getLongCardinality()
+            == positions.parts().stream().mapToLong(DeletionVector.Part::cardinality).sum(),
+        "The parts %s of a deletion vector are not disjoint",
+        positions.parts());
+    return union;
   }
 
   private CompletableFuture<Void> readObject(
-      String path, Map<Integer, DeletionVector> vectorsByIndex, RoaringBitmap[] bitmaps) {
+      String path,
+      List<DeletionVector.Part> parts,
+      Map<DeletionVector.Part, RoaringBitmap> bitmaps) {
     List<ByteRange> ranges =
-        vectorsByIndex.values().stream()
-            .map(vector -> ByteRange.ofLength(vector.offset(), vector.byteCount()))
-            .toList();
+        parts.stream().map(part -> ByteRange.ofLength(part.offset(), part.byteCount())).toList();
     return DamagedObjectException.explainFailure(
         "Deletion vector " + path,
         Futures.collectResults(new RangeReader(new StoredFile(store, path)).readRanges(ranges))
             .thenApply(List::iterator)
             .thenAccept(
-                blobs ->
-                    vectorsByIndex.forEach(
-                        (index, vector) -> bitmaps[index] = decodeVector(vector, blobs.next()))));
+                blobs -> parts.forEach(part -> bitmaps.put(part, decodePart(part, blobs.next())))));
   }
 
-  private static RoaringBitmap decodeVector(DeletionVector vector, ByteBuffer blob) {
+  private static RoaringBitmap decodePart(DeletionVector.Part part, ByteBuffer blob) {
     RoaringBitmap positions = DeletionVectorCodec.decodeBlob(blob);
     checkArgument(
-        positions.getLongCardinality() == vector.cardinality(),
+        positions.getLongCardinality() == part.cardinality(),
         "the blob has %s positions, but was committed with %s",
         positions.getLongCardinality(),
-        vector.cardinality());
+        part.cardinality());
     return positions;
   }
 }

@@ -1,9 +1,11 @@
 package io.tablelog.parquet.deletion;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.collect.Iterables;
 import io.tablelog.client.ExternalStores;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
@@ -25,6 +27,9 @@ public final class DeletionVectorWriter {
   private static final byte[] MAGIC = {'P', 'F', 'A', '1'};
   private static final int TARGET_BYTE_COUNT = 4 << 20;
 
+  /** Writing a smaller part again costs less than its log entries and its readers' requests. */
+  private static final int MIN_KEPT_BYTE_COUNT = 2048;
+
   /** The id of Iceberg's metadata column {@code _pos}. */
   private static final int POSITION_FIELD_ID = 2147483645;
 
@@ -34,7 +39,7 @@ public final class DeletionVectorWriter {
   private final List<Blob> blobs = new ArrayList<>();
   private final List<CompletableFuture<Void>> uploads = new ArrayList<>();
 
-  private record Blob(String dataFileLocation, DeletionVector vector) {}
+  private record Blob(String dataFileLocation, DeletionVector.Part part) {}
 
   /** Creates a writer to a table's {@code store}, which must retry failed requests. */
   public DeletionVectorWriter(ObjectStore store, Supplier<String> allocatePath) {
@@ -50,6 +55,50 @@ public final class DeletionVectorWriter {
    *     if it is earlier
    */
   public DeletionVector addVector(DataFile file, RoaringBitmap positions, long deletionTimeMs) {
+    return addPart(file, List.of(), positions, deletionTimeMs);
+  }
+
+  /** A vector that was added, and its content. */
+  public record ExtendedVector(DeletionVector vector, DeletedPositions positions) {}
+
+  /**
+   * Like {@link #addVector}, but keeps the large parts of the current vector. The sizes of the
+   * parts form a geometric series from all positions down to the {@code additional} ones, so the
+   * amortized cost of a position is the fourth root of that ratio.
+   *
+   * @param current the content of the file's vector
+   * @param additional positions that {@code current} lacks
+   */
+  public ExtendedVector extendVector(
+      DataFile file, DeletedPositions current, RoaringBitmap additional, long deletionTimeMs) {
+    checkState(
+        current.parts().equals(file.listVectorParts())
+            && current.bitmaps().stream()
+                .noneMatch(part -> RoaringBitmap.intersects(part, additional)),
+        "current is not the vector of %s, or has one of the additional positions",
+        file);
+    double totalCount = (double) file.getDeletedRowCount() + additional.getLongCardinality();
+    double ratio =
+        Math.pow(totalCount / additional.getLongCardinality(), 1.0 / DeletionVector.MAX_PART_COUNT);
+    List<RoaringBitmap> bitmaps = new ArrayList<>(current.bitmaps());
+    RoaringBitmap newest = additional;
+    while (!bitmaps.isEmpty()
+        && (bitmaps.size() == DeletionVector.MAX_PART_COUNT
+            || current.parts().get(bitmaps.size() - 1).byteCount() < MIN_KEPT_BYTE_COUNT
+            || newest.getLongCardinality() > totalCount / Math.pow(ratio, bitmaps.size()))) {
+      newest = RoaringBitmap.or(newest, bitmaps.remove(bitmaps.size() - 1));
+    }
+    DeletionVector vector =
+        addPart(file, current.parts().subList(0, bitmaps.size()), newest, deletionTimeMs);
+    bitmaps.add(newest);
+    return new ExtendedVector(vector, new DeletedPositions(vector.listParts(), bitmaps));
+  }
+
+  private DeletionVector addPart(
+      DataFile file,
+      List<DeletionVector.Part> earlierParts,
+      RoaringBitmap positions,
+      long deletionTimeMs) {
     checkArgument(
         !positions.isEmpty()
             && Integer.toUnsignedLong(positions.last()) < file.getPhysicalRowCount(),
@@ -61,16 +110,21 @@ public final class DeletionVectorWriter {
     byte[] blob = DeletionVectorCodec.encodeBlob(positions);
     DeletionVector vector =
         new DeletionVector(
-            blobs.isEmpty() ? allocatePath.get() : blobs.get(0).vector().path(),
+            blobs.isEmpty() ? allocatePath.get() : blobs.get(0).part().path(),
             content.size(),
             blob.length,
-            positions.getLongCardinality(),
+            positions.getLongCardinality()
+                + earlierParts.stream().mapToLong(DeletionVector.Part::cardinality).sum(),
             file.getAttributes()
                 .deletionVector()
                 .map(current -> Math.min(current.oldestDeletionTimeMs(), deletionTimeMs))
-                .orElse(deletionTimeMs));
+                .orElse(deletionTimeMs),
+            earlierParts);
     String path = file.getPhysicalPath();
-    blobs.add(new Blob(ExternalStores.isAbsolute(path) ? path : store.getLocation(path), vector));
+    blobs.add(
+        new Blob(
+            ExternalStores.isAbsolute(path) ? path : store.getLocation(path),
+            Iterables.getLast(vector.listParts())));
     content.writeBytes(blob);
     if (content.size() >= TARGET_BYTE_COUNT) {
       uploadObject();
@@ -94,7 +148,7 @@ public final class DeletionVectorWriter {
     content.writeBytes(
         ByteBuffer.allocate(8).order(ByteOrder.LITTLE_ENDIAN).putInt(footer.length).array());
     content.writeBytes(MAGIC);
-    uploads.add(store.putObject(blobs.get(0).vector().path(), content.toByteArray()));
+    uploads.add(store.putObject(blobs.get(0).part().path(), content.toByteArray()));
     content.reset();
     blobs.clear();
   }
@@ -122,11 +176,11 @@ public final class DeletionVectorWriter {
     json.writeArray(new int[] {POSITION_FIELD_ID}, 0, 1);
     json.writeNumberField("snapshot-id", -1);
     json.writeNumberField("sequence-number", -1);
-    json.writeNumberField("offset", blob.vector().offset());
-    json.writeNumberField("length", blob.vector().byteCount());
+    json.writeNumberField("offset", blob.part().offset());
+    json.writeNumberField("length", blob.part().byteCount());
     json.writeObjectFieldStart("properties");
     json.writeStringField("referenced-data-file", blob.dataFileLocation());
-    json.writeStringField("cardinality", Long.toString(blob.vector().cardinality()));
+    json.writeStringField("cardinality", Long.toString(blob.part().cardinality()));
     json.writeEndObject();
     json.writeEndObject();
   }

@@ -63,9 +63,14 @@ final class FileContent {
     return temporaryFile == null ? concatenateParts() : Files.readAllBytes(spillBytes());
   }
 
+  /** Returns whether the content is in memory, and fits one request. */
+  boolean isSmall() {
+    return temporaryFile == null && byteCount <= MAX_SINGLE_REQUEST_BYTE_COUNT;
+  }
+
   /** Uploads the content, and then deletes the temporary file. */
   CompletableFuture<Void> uploadContent(ObjectStore store, String key) {
-    if (temporaryFile != null || byteCount > MAX_SINGLE_REQUEST_BYTE_COUNT) {
+    if (!isSmall()) {
       return uploadFile(store, key);
     }
     // A file transfer outlasts a longer outage than a single request does.

@@ -2,6 +2,7 @@ package io.tablelog.parquet.write;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
@@ -67,6 +68,7 @@ public final class TableWriter implements AutoCloseable {
   private final List<DataFile> finishedFiles = new ArrayList<>();
   private ColumnLoop columnLoop = ColumnLoop.SEQUENTIAL;
   private Consumer<RowBatch> batchListener = batch -> {};
+  private @Nullable BiConsumer<DataFile, byte[]> smallFileListener;
   private boolean sharesMemoryLimit;
   private long bufferedByteCount;
   private long metadataByteCount;
@@ -98,6 +100,14 @@ public final class TableWriter implements AutoCloseable {
   /** Passes each row to {@code listener} once, in a batch that it must not keep or change. */
   public void setBatchListener(Consumer<RowBatch> listener) {
     batchListener = listener;
+  }
+
+  /**
+   * Passes each file of a few megabytes at most to {@code listener}, with its bytes, before its
+   * upload.
+   */
+  public void setSmallFileListener(BiConsumer<DataFile, byte[]> listener) {
+    smallFileListener = listener;
   }
 
   /**
@@ -314,6 +324,9 @@ public final class TableWriter implements AutoCloseable {
     FileContent content = file.writeFooter();
     String path = allocatePath.get();
     finishedFiles.add(file.describeFile(definition, path, partition));
+    if (smallFileListener != null && content.isSmall()) {
+      smallFileListener.accept(Iterables.getLast(finishedFiles), content.readBytes());
+    }
     uploads.add(content.uploadContent(store, path));
     openFiles.remove(partition);
   }

@@ -1,20 +1,20 @@
 package io.tablelog.sequencer.index;
 
 import io.tablelog.core.file.DataFile;
-import org.roaringbitmap.RoaringBitmap;
+import io.tablelog.parquet.deletion.DeletedPositions;
 
 /**
  * A live row, or a delete marker if {@code file} is a marker file.
  *
  * @param keyNumber the number of the row's key in the {@link KeySet} of the search
- * @param deletedPositions the content of the file's current vector, which must not be changed
+ * @param deletedPositions the content of the file's current vector
  * @param rowId the row id, or {@link #NO_ROW_ID}
  * @param sequence the value of the sequence column, or {@link #NO_SEQUENCE}
  */
 public record StoredRow(
     int keyNumber,
     DataFile file,
-    RoaringBitmap deletedPositions,
+    DeletedPositions deletedPositions,
     int position,
     long rowId,
     long sequence) {
