@@ -42,7 +42,7 @@ final class GroupModel {
         highest);
   }
 
-  void applyMember(GroupMember member, Intent intent) {
+  void applyMember(GroupMember member, Intent intent, long version) {
     Conditions conditions = conditionsByIntent.get(intent);
     loop.checkInvariant(!intent.refused, "a refused member was committed", intent.label);
     intent.committed = true;
@@ -56,6 +56,7 @@ final class GroupModel {
         intent.label);
     for (long number : conditions.uploadNumbers()) {
       protection.renewLease(conditions.leaseId());
+      protection.consumeInput(conditions.leaseId(), number, version);
       loop.checkInvariant(
           consumedInputs.add(List.of(conditions.leaseId(), number)),
           "an input was consumed twice",

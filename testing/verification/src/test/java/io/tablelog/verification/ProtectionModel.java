@@ -35,6 +35,7 @@ final class ProtectionModel {
   double minimumLeaseAgeRatio = 1;
 
   private final EventLoop loop;
+  private final Map<String, Long> inputVersions = new HashMap<>();
   private final StoredTable stored;
   private final List<Version> versions;
   private final Map<Long, Lease> openLeases = new HashMap<>();
@@ -110,6 +111,11 @@ final class ProtectionModel {
     }
   }
 
+  /** From now on, the input is protected only until {@code version} expires. */
+  void consumeInput(long leaseId, long uploadNumber, long version) {
+    inputVersions.put("data/" + leaseId + "/" + uploadNumber, version);
+  }
+
   void checkDeletion(String key) {
     loop.traceEvent(() -> "delete " + key);
     String protector = findProtector(key);
@@ -131,7 +137,11 @@ final class ProtectionModel {
     }
     long leaseId = parseLeaseId(key);
     String stagedKey = key.replaceFirst("\\..*", "");
-    boolean isCommitted = committedPaths.contains(key) || stagingSequences.containsKey(stagedKey);
+    boolean isCommitted =
+        committedPaths.contains(key)
+            || stagingSequences.containsKey(stagedKey)
+            || inputVersions.getOrDefault(key.substring(0, key.lastIndexOf('/')), Long.MAX_VALUE)
+                <= retention.getVersion();
     if (!isCommitted && (!openedLeaseIds.contains(leaseId) || openLeases.containsKey(leaseId))) {
       return "an open lease";
     }

@@ -342,7 +342,7 @@ final class ReferenceModel {
               new BatchId(member.getWriterId(), member.getBatchNumber(), member.getSourceId()),
               intents.get(member.getOperation()));
       addBatch(version.incarnation(), commit);
-      groups.applyMember(member, commit.intent());
+      groups.applyMember(member, commit.intent(), entry.getVersion());
       memberCommits.add(commit);
     }
   }
