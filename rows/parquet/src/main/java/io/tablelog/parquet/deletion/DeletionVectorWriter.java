@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.google.common.collect.Iterables;
 import io.tablelog.client.ExternalStores;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
@@ -124,7 +123,7 @@ public final class DeletionVectorWriter {
     blobs.add(
         new Blob(
             ExternalStores.isAbsolute(path) ? path : store.getLocation(path),
-            Iterables.getLast(vector.listParts())));
+            vector.listParts().get(earlierParts.size())));
     content.writeBytes(blob);
     if (content.size() >= TARGET_BYTE_COUNT) {
       uploadObject();

@@ -2,7 +2,6 @@ package io.tablelog.parquet.write;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
@@ -323,9 +322,10 @@ public final class TableWriter implements AutoCloseable {
     countMemory(file, -1);
     FileContent content = file.writeFooter();
     String path = allocatePath.get();
-    finishedFiles.add(file.describeFile(definition, path, partition));
+    DataFile description = file.describeFile(definition, path, partition);
+    finishedFiles.add(description);
     if (smallFileListener != null && content.isSmall()) {
-      smallFileListener.accept(Iterables.getLast(finishedFiles), content.readBytes());
+      smallFileListener.accept(description, content.readBytes());
     }
     uploads.add(content.uploadContent(store, path));
     openFiles.remove(partition);
