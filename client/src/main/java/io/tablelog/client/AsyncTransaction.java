@@ -241,11 +241,16 @@ public final class AsyncTransaction {
 
   public CompletableFuture<Void> declareRewrite(Predicate predicate) {
     return Failures.callTranslated(
+        () -> declareBoundRewrite(getSnapshot().bindPredicate(predicate)));
+  }
+
+  /** Like {@link #declareRewrite}, but may name lineage columns. Internal to Tablelog's modules. */
+  public CompletableFuture<Void> declareBoundRewrite(BoundPredicate predicate) {
+    return Failures.callTranslated(
         () ->
             lease.renewLease(
                 RenewLease.newBuilder()
-                    .setDeclaredPredicate(
-                        PredicateCodec.encodePredicate(getSnapshot().bindPredicate(predicate)))));
+                    .setDeclaredPredicate(PredicateCodec.encodePredicate(predicate))));
   }
 
   public CompletableFuture<Void> reserveRows(Predicate predicate, Duration duration) {

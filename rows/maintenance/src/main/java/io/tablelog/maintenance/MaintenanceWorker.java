@@ -63,6 +63,8 @@ public final class MaintenanceWorker implements AutoCloseable {
   private final Map<String, TableMaintenance> tables = new ConcurrentSkipListMap<>();
   private final ScheduledExecutorService rewriteExecutor =
       createExecutor("tablelog-rewrite-%d", CONCURRENT_TABLE_COUNT);
+  private final ScheduledExecutorService batchExecutor =
+      createExecutor("tablelog-batch-%d", 3 * CONCURRENT_TABLE_COUNT);
   private final ScheduledExecutorService cleanupExecutor =
       createExecutor("tablelog-cleanup-%d", CONCURRENT_CLEANUP_COUNT);
 
@@ -152,8 +154,10 @@ public final class MaintenanceWorker implements AutoCloseable {
   @Override
   public void close() {
     cleanupExecutor.shutdownNow();
+    batchExecutor.shutdownNow();
     rewriteExecutor.shutdownNow();
     var unused = Uninterruptibles.awaitTerminationUninterruptibly(rewriteExecutor, CLOSE_TIMEOUT);
+    unused = Uninterruptibles.awaitTerminationUninterruptibly(batchExecutor, CLOSE_TIMEOUT);
     fileStores.close();
   }
 
@@ -187,12 +191,16 @@ public final class MaintenanceWorker implements AutoCloseable {
   }
 
   private void rewriteRepeatedly(TableMaintenance table) {
-    var unused = runTask(table, table::rewriteUrgentFiles);
+    var unused = runTask(table, () -> table.rewriteUrgentFiles(batchExecutor));
     Duration interval = settings.interval();
     Duration delay =
-        table.hasMoreWork()
-            ? Duration.ZERO
-            : computeDelay(table, interval, interval.multipliedBy(MAX_DELAY_INTERVAL_COUNT));
+        table
+            .findStepDelay()
+            .filter(
+                stepDelay ->
+                    table.getIdleTime().compareTo(interval) < 0
+                        || stepDelay.compareTo(interval.dividedBy(2)) < 0)
+            .orElse(computeDelay(table, interval, interval.multipliedBy(MAX_DELAY_INTERVAL_COUNT)));
     scheduleTask(rewriteExecutor, delay, () -> rewriteRepeatedly(table));
   }
 

@@ -15,6 +15,7 @@ import io.tablelog.jobs.compaction.IncompleteCompactionException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -36,7 +37,7 @@ final class TableMaintenance {
   private volatile CompactionBacklog backlog = CompactionBacklog.EMPTY;
   private volatile long changedNanos = System.nanoTime();
   private volatile boolean hasFoundTable;
-  private boolean hasMoreWork;
+  private Optional<Duration> stepDelay = Optional.empty();
   private @Nullable LoadedTable loaded;
   private long version;
 
@@ -58,22 +59,22 @@ final class TableMaintenance {
     return Duration.ofNanos(System.nanoTime() - changedNanos);
   }
 
-  void rewriteUrgentFiles() {
-    hasMoreWork = false;
+  void rewriteUrgentFiles(Executor batchExecutor) {
+    stepDelay = Optional.empty();
     runCompactor(
         compactor -> {
           try {
-            recordResult(compactor.runStep());
-            hasMoreWork = compactor.hasMoreWork();
+            recordResult(compactor.startStep(batchExecutor));
+            stepDelay = Optional.of(compactor.getStepDelay());
           } finally {
             backlog = compactor.getBacklog();
           }
         });
   }
 
-  /** Returns whether {@link #rewriteUrgentFiles} succeeded, and should run again at once. */
-  boolean hasMoreWork() {
-    return hasMoreWork;
+  /** Returns the time until the next step, if {@link #rewriteUrgentFiles} has succeeded. */
+  Optional<Duration> findStepDelay() {
+    return stepDelay;
   }
 
   void rewriteDueFiles() {

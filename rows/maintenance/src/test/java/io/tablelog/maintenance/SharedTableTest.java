@@ -3,6 +3,7 @@ package io.tablelog.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
@@ -18,9 +19,12 @@ import io.tablelog.jobs.compaction.CompactionResult;
 import io.tablelog.jobs.compaction.CompactionScope;
 import io.tablelog.jobs.compaction.Compactor;
 import io.tablelog.jobs.compaction.IncompleteCompactionException;
+import io.tablelog.parquet.write.TableWriter;
+import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -81,6 +85,57 @@ class SharedTableTest extends WarehouseTest {
             });
 
     assertThat(first.removed().fileCount()).isEqualTo(21);
+    assertExpectedRows();
+  }
+
+  @Test
+  void sharesTheBacklogOfOnePartition() {
+    appendSingleRowFiles(3 * 512);
+    Compactor second = engine.createCompactor(table, DUE);
+    AtomicBoolean isFirstGroup = new AtomicBoolean(true);
+    CompactionResult first =
+        runStepWithPause(
+            () -> {
+              if (isFirstGroup.getAndSet(false)) {
+                appendSingleRowFiles(512);
+                assertThat(second.runStep().removed().fileCount()).isEqualTo(512);
+              }
+            });
+    assertThat(first.removed().fileCount()).isEqualTo(3 * 512);
+    assertThat(listFiles(0))
+        .extracting(DataFile::getPhysicalRowCount)
+        .containsExactly(512L, 512L, 512L, 512L);
+    assertExpectedRows();
+  }
+
+  @Test
+  void compactsNewFilesWhileAPurgeOfTheirPartitionRuns() {
+    appendFiles(0, 1, 10);
+    deleteRow(0);
+    Compactor compactor =
+        engine.createCompactor(openCatalog(Duration.ofDays(21)).loadTable("t"), DUE);
+    List<Runnable> batches = new ArrayList<>();
+    assertThat(compactor.startStep(batches::add).commitCount()).isZero();
+    appendFiles(0, 20, 1);
+    assertThat(compactor.startStep(batches::add).removed().fileCount()).isEqualTo(20);
+    Iterables.getOnlyElement(batches).run();
+    assertThat(listFiles(0)).hasSize(2);
+    assertThat(table.getSnapshot().getDeletedRowCount()).isZero();
+    assertExpectedRows();
+  }
+
+  @Test
+  void leavesNewFilesToTheCompactorOfThePreviousOnesUnlessItFallsBehind() {
+    Compactor first = engine.createCompactor(table, DUE);
+    Compactor second = engine.createCompactor(table, DUE);
+    second.setInterval(Duration.ofHours(1));
+    assertThat(second.runStep().commitCount()).isZero();
+    appendFiles(0, 20, 1);
+    assertThat(first.runStep().commitCount()).isOne();
+    appendFiles(0, 20, 1);
+    assertThat(second.runStep().commitCount()).isZero();
+    appendFiles(0, 30, 1);
+    assertThat(second.runStep().commitCount()).isOne();
     assertExpectedRows();
   }
 
@@ -256,6 +311,26 @@ class SharedTableTest extends WarehouseTest {
   private void growBatchLimit(Compactor compactor) {
     appendFiles(9, 20, 1);
     assertThat(compactor.runStep().commitCount()).isOne();
+  }
+
+  /** Appends one file for each new id to partition 0, in one commit. */
+  private void appendSingleRowFiles(int fileCount) {
+    int firstId = expectedIds.size();
+    try (Transaction transaction = table.beginTransaction()) {
+      for (int id = firstId; id < firstId + fileCount; id++) {
+        try (TableWriter writer =
+            new TableWriter(
+                DEFINITION,
+                table.getObjectStore(),
+                transaction.getFileAllocator()::allocatePath,
+                WriterOptions.DEFAULT)) {
+          writer.writeRow(new Object[] {id, 0});
+          transaction.addFiles(writer.finishFiles());
+        }
+        expectedIds.add(id);
+      }
+      transaction.commitWithoutBatchId();
+    }
   }
 
   private void removeFileInGroup() {

@@ -10,25 +10,37 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.parquet.copy.FileCopy;
 import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.store.Transfers;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Rewrites batches of groups, each in one transaction, and adds up the results. */
 final class CompactionPass {
-  /** How long the partitions of a killed or paused compactor stay declared at most. */
+  /** The operation of the commits that include {@link NewFiles}. */
+  static final String NEW_FILES_OPERATION = "compact: new files";
+
+  /** Such a declaration blocks all later files of its partitions. */
+  private static final Duration NEW_FILES_LEASE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** How long the files of a killed or paused compactor stay declared at most. */
   private static final Duration MAX_LEASE_TIMEOUT = Duration.ofMinutes(1);
 
   private final Table table;
   private final FileStores fileStores;
   private final IsolatingCopier copier;
-  private final String operation;
+  private final List<RuntimeException> batchFailures = new ArrayList<>();
   private final Set<Partition> deferredPartitions = new HashSet<>();
+  private String operation;
+  private @Nullable NewFiles newFiles;
   private CompactionResult result;
 
   CompactionPass(
@@ -44,6 +56,12 @@ final class CompactionPass {
     this.result = CompactionResult.createEmpty(readVersion);
   }
 
+  /** Makes the groups of later batches take {@code files} too. */
+  void includeNewFiles(NewFiles files) {
+    newFiles = files;
+    operation = NEW_FILES_OPERATION;
+  }
+
   /** Copies and commits {@code plannedGroups}, and waits for any reservation. */
   void compactBatch(List<FileGroup> plannedGroups) {
     recordCommit(copyBatch(plannedGroups).commitAndClose());
@@ -53,21 +71,22 @@ final class CompactionPass {
   CopiedBatch copyBatch(List<FileGroup> plannedGroups) {
     Instant readTime = table.getClock().instant();
     Transaction transaction =
-        table.beginTransaction(Comparators.min(table.getLeaseTimeout(), MAX_LEASE_TIMEOUT));
+        table.beginTransaction(
+            Comparators.min(
+                table.getLeaseTimeout(),
+                newFiles == null ? MAX_LEASE_TIMEOUT : NEW_FILES_LEASE_TIMEOUT));
     try {
       transaction.setOperation(operation);
-      List<FileGroup> groups =
-          findLiveGroups(transaction, declareGroups(transaction, plannedGroups));
+      List<FileGroup> groups = claimGroups(transaction, plannedGroups);
       List<FileCopy> copies =
           groups.isEmpty() ? List.of() : copier.copyReadableFiles(transaction, groups);
       // An overwrite that was declared during the copy would fail if its files were compacted.
-      LeaseClaims claims =
-          LeaseClaims.readClaimsAfterBackoff(
-              table, transaction, Lists.transform(copies, FileCopy::getPartition));
+      LeaseClaims claims = LeaseClaims.readOthers(table, transaction);
       return new CopiedBatch(
           transaction,
           new CompactionCommit(transaction, table.getObjectStore(), fileStores, readTime),
-          omitDeclared(copies, FileCopy::getPartition, claims),
+          deferMatches(
+              copies, FileCopy::getPartition, copy -> claims.isOverwritten(copy.getPartition())),
           claims);
     } catch (Throwable e) {
       // A copier that calls Scala code, as in Spark, throws undeclared checked exceptions.
@@ -82,6 +101,20 @@ final class CompactionPass {
         .ifPresent(
             version -> result = result.withCommit(version, commit.added(), commit.removed()));
     commit.abandonedCopies().forEach(copy -> deferPartition(copy.getPartition()));
+  }
+
+  /** A pass without a commit reports {@code version}. */
+  void recordReadVersion(long version) {
+    if (result.commitCount() == 0) {
+      result = CompactionResult.createEmpty(version);
+    }
+  }
+
+  /** Adds the results of {@code other}, which has ended. */
+  void addPass(CompactionPass other) {
+    result = result.withCommitsOf(other.result);
+    deferredPartitions.addAll(other.deferredPartitions);
+    batchFailures.addAll(other.listFailures());
   }
 
   void deferPartition(Partition partition) {
@@ -101,35 +134,59 @@ final class CompactionPass {
 
   /** Returns the result, or throws {@link IncompleteCompactionException} if a file failed. */
   CompactionResult finishPass() {
-    if (!copier.getFailures().isEmpty()) {
-      throw new IncompleteCompactionException(getResult(), copier.getFailures());
+    if (!listFailures().isEmpty()) {
+      throw new IncompleteCompactionException(getResult(), listFailures());
     }
     return getResult();
   }
 
-  /**
-   * Of two transactions that declare a partition, at least the later one sees the other's
-   * declaration, and withdraws its own.
-   */
-  private List<FileGroup> declareGroups(Transaction transaction, List<FileGroup> groups) {
-    transaction.declareRewrite(matchPartitions(transaction, groups));
-    LeaseClaims others = LeaseClaims.readOthers(table, transaction);
-    List<FileGroup> uncontested = omitDeclared(groups, FileGroup::getPartition, others);
-    if (!uncontested.isEmpty() && uncontested.size() < groups.size()) {
-      transaction.declareRewrite(matchPartitions(transaction, uncontested));
-    }
-    return uncontested;
+  private List<RuntimeException> listFailures() {
+    return Stream.concat(copier.getFailures().stream(), batchFailures.stream()).toList();
   }
 
-  /** Returns the groups with their files' current vectors, without those that are mostly gone. */
-  private List<FileGroup> findLiveGroups(Transaction transaction, List<FileGroup> groups) {
-    if (groups.isEmpty()) {
-      return groups;
+  /**
+   * Declares {@code groups}, and returns those to copy. Of two transactions that declare a file, at
+   * least the later one sees the other's declaration, and withdraws its own.
+   */
+  private List<FileGroup> claimGroups(Transaction transaction, List<FileGroup> groups) {
+    declareGroups(transaction, groups);
+    LeaseClaims others = LeaseClaims.readOthers(table, transaction);
+    List<FileGroup> uncontested =
+        deferMatches(
+            groups,
+            FileGroup::getPartition,
+            group -> group.files().stream().anyMatch(others::isDeclared));
+    if (uncontested.isEmpty()) {
+      return uncontested;
+    }
+    if (uncontested.size() < groups.size()) {
+      declareGroups(transaction, uncontested);
     }
     // A compactor whose declaration has just ended may have committed after the read version.
     var unused = transaction.advanceReadVersion();
     Map<String, DataFile> liveFiles =
-        CompactionCommit.scanLiveFiles(transaction, matchPartitions(transaction, groups));
+        CompactionCommit.scanLiveFiles(transaction, matchPartitions(transaction, uncontested));
+    List<FileGroup> liveGroups = findLiveGroups(uncontested, liveFiles);
+    return newFiles == null
+        ? liveGroups
+        : newFiles.extendGroups(liveGroups, liveFiles.values(), others);
+  }
+
+  private void declareGroups(Transaction transaction, List<FileGroup> groups) {
+    Transfers.awaitResult(
+        transaction
+            .getAsync()
+            .declareBoundRewrite(
+                FileDeclarations.createDeclaration(
+                    transaction.getDefinition().getSchema(),
+                    groups,
+                    newFiles == null
+                        ? OptionalLong.empty()
+                        : OptionalLong.of(newFiles.planVersion()))));
+  }
+
+  /** Returns the groups with their files' current vectors, without those that are mostly gone. */
+  private List<FileGroup> findLiveGroups(List<FileGroup> groups, Map<String, DataFile> liveFiles) {
     List<FileGroup> liveGroups = new ArrayList<>();
     for (FileGroup group : groups) {
       List<DataFile> files = CompactionCommit.listLiveFiles(group.files(), liveFiles);
@@ -142,13 +199,14 @@ final class CompactionPass {
     return liveGroups;
   }
 
-  private <T> List<T> omitDeclared(
-      List<T> items, Function<T, Partition> getPartition, LeaseClaims claims) {
+  private <T> List<T> deferMatches(
+      List<T> items,
+      Function<T, Partition> getPartition,
+      java.util.function.Predicate<T> isDeferred) {
     List<T> kept = new ArrayList<>();
     for (T item : items) {
-      Partition partition = getPartition.apply(item);
-      if (claims.isDeclared(partition)) {
-        deferPartition(partition);
+      if (isDeferred.test(item)) {
+        deferPartition(getPartition.apply(item));
       } else {
         kept.add(item);
       }

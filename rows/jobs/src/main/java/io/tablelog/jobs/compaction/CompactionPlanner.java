@@ -10,12 +10,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -24,16 +25,17 @@ import java.util.stream.Stream;
  * compares the alternatives.
  *
  * @param options with the table's defaults
- * @param idleTimeout how long after its last write a partition's tiers are no longer expected to
- *     fill
+ * @param idleTimeout how long after its last write a partition is no longer expected to get files
+ * @param isDeclared whether a transaction is rewriting a file; called only if work is due
  */
 record CompactionPlanner(
-    CompactionOptions options, PurgeSchedule purgeSchedule, Duration idleTimeout, Instant now) {
-  /** The number of files that fills a tier, and the ratio of row counts between tiers. */
-  private static final int FAN_IN = 20;
-
-  /** Below this size, a request costs more than its bytes. */
-  private static final long TINY_BYTE_COUNT = 1 << 20;
+    CompactionOptions options,
+    PurgeSchedule purgeSchedule,
+    Duration idleTimeout,
+    Instant now,
+    Predicate<DataFile> isDeclared) {
+  /** One thread decodes a group, so maintenance splits a backlog among threads and workers. */
+  static final int MAX_DUE_GROUP_FILE_COUNT = 512;
 
   /** A group is sorted as a whole, so a larger one gives files whose ranges overlap less. */
   private static final int SORTED_OUTPUTS_PER_GROUP = 16;
@@ -42,13 +44,36 @@ record CompactionPlanner(
   private static final int SORTED_OUTPUTS_PER_DUE_GROUP = 4;
 
   /** Keeps the bounds of the outputs narrow. Paths approximate it in format version 1. */
-  private static final Comparator<DataFile> WRITE_ORDER =
+  static final Comparator<DataFile> WRITE_ORDER =
       Comparator.<DataFile>comparingLong(file -> file.getAttributes().addedVersion().orElse(0))
           .thenComparing(Comparator.naturalOrder());
 
-  /** Plans the {@code files} of one partition. No group has one of {@code excludedPaths}. */
+  /**
+   * Plans the {@code files} of one partition. No group has a declared file, or one of {@code
+   * excludedPaths}.
+   */
   PartitionPlan planPartition(
       List<DataFile> files, Set<String> excludedPaths, Instant lastWriteTime) {
+    PartitionPlan plan = planFiles(files, excludedPaths, lastWriteTime, /* isBlocked= */ false);
+    if (plan.listGroups().stream().flatMap(group -> group.files().stream()).noneMatch(isDeclared)) {
+      return plan;
+    }
+    // A rewrite of all files would take its own outputs again when the partition is retried.
+    Set<String> declaredPaths =
+        files.stream()
+            .filter(file -> options.scope() == CompactionScope.ALL || isDeclared.test(file))
+            .map(DataFile::getPhysicalPath)
+            .collect(Collectors.toSet());
+    return planFiles(
+        files, Sets.union(excludedPaths, declaredPaths), lastWriteTime, /* isBlocked= */ true);
+  }
+
+  CompactionPlanner withDeclarations(Predicate<DataFile> declarations) {
+    return new CompactionPlanner(options, purgeSchedule, idleTimeout, now, declarations);
+  }
+
+  private PartitionPlan planFiles(
+      List<DataFile> files, Set<String> excludedPaths, Instant lastWriteTime, boolean isBlocked) {
     Set<DataFile> remaining = new LinkedHashSet<>(files.stream().sorted(WRITE_ORDER).toList());
     if (!excludedPaths.isEmpty()) {
       remaining.removeIf(file -> excludedPaths.contains(file.getPhysicalPath()));
@@ -92,19 +117,31 @@ record CompactionPlanner(
         new PartitionPlan.Summary(
             smallFileCount,
             compactions.stream().mapToDouble(FileGroup::computePriority).max().orElse(0),
-            compactions.stream().mapToLong(FileGroup::computeCost).sum(),
-            purges.stream().mapToLong(FileGroup::computeCost).sum(),
+            sumCosts(compactions, purges),
+            isBlocked,
             FileGroups.sumByteCounts(List.copyOf(deadlines.keySet())),
             findEarliest(deadlines.values().stream()),
             lastWriteTime,
             findEarliest(dueTimes.filter(now::isBefore))));
   }
 
+  private static Map<WorkKind, Long> sumCosts(List<FileGroup> compactions, List<FileGroup> purges) {
+    Map<WorkKind, Long> costs = new EnumMap<>(WorkKind.class);
+    compactions.forEach(
+        group -> costs.merge(WorkKind.classifyCompaction(group), group.computeCost(), Long::sum));
+    purges.forEach(group -> costs.merge(WorkKind.PURGE, group.computeCost(), Long::sum));
+    return Map.copyOf(costs);
+  }
+
   private List<FileGroup> planCompactions(Set<DataFile> files, boolean isIdle) {
     List<List<DataFile>> runs = new ArrayList<>();
     for (List<DataFile> run : packFiles(Sets.filter(files, this::isSmall))) {
       List<DataFile> selected =
-          isFull(run) ? run : isIdle ? selectSimilarFiles(run) : selectFullTiers(run);
+          isFull(run)
+              ? run
+              : isIdle
+                  ? MergePolicy.selectSimilarFiles(run)
+                  : MergePolicy.selectStreamedFiles(run, options.targetByteCount());
       if (selected.size() > 1) {
         runs.add(selected.stream().sorted(WRITE_ORDER).toList());
       }
@@ -115,59 +152,14 @@ record CompactionPlanner(
     return createGroups(runs);
   }
 
-  /**
-   * Returns the highest full tier and all below it. Their rows move to a higher tier, so a row is
-   * rewritten at most once in each. Tiers count rows, because the bytes of tiny files are mostly
-   * footers, which a rewrite drops.
-   */
-  private static List<DataFile> selectFullTiers(List<DataFile> files) {
-    Map<Integer, List<DataFile>> tiers =
-        files.stream()
-            .collect(
-                Collectors.groupingBy(
-                    file -> computeTier(file.getLiveRowCount()),
-                    TreeMap::new,
-                    Collectors.toList()));
-    List<DataFile> ascending = new ArrayList<>();
-    int selectedCount = 0;
-    int outputTier = -1;
-    for (Map.Entry<Integer, List<DataFile>> tier : tiers.entrySet()) {
-      ascending.addAll(tier.getValue());
-      // An output that would fill the next tier is not written only to be rewritten.
-      if (tier.getValue().size() + (tier.getKey() == outputTier ? 1 : 0) >= FAN_IN) {
-        selectedCount = ascending.size();
-        outputTier = computeTier(FileGroups.sumRowCounts(ascending));
-      }
-    }
-    return ascending.subList(0, selectedCount);
-  }
-
-  private static int computeTier(long rowCount) {
-    return rowCount < FAN_IN ? 0 : 1 + computeTier(rowCount / FAN_IN);
-  }
-
-  /** Omits each file that is not tiny and is over twice as large as all smaller ones together. */
-  private static List<DataFile> selectSimilarFiles(List<DataFile> files) {
-    List<DataFile> ascending =
-        files.stream().sorted(Comparator.comparingLong(DataFile::getByteCount)).toList();
-    int selectedCount = 0;
-    long smallerByteCount = 0;
-    for (int index = 0; index < ascending.size(); index++) {
-      long byteCount = ascending.get(index).getByteCount();
-      if (byteCount <= Math.max(TINY_BYTE_COUNT, 2 * smallerByteCount)) {
-        selectedCount = index + 1;
-      }
-      smallerByteCount += byteCount;
-    }
-    return ascending.subList(0, selectedCount);
-  }
-
   /** Splits {@code files} into consecutive runs, of which all but the last are full. */
   private List<List<DataFile>> packFiles(Collection<DataFile> files) {
     List<List<DataFile>> runs = new ArrayList<>();
     long runByteCount = 0;
     for (DataFile file : files) {
-      if (runs.isEmpty() || runByteCount >= getFullByteCount()) {
+      if (runs.isEmpty()
+          || runByteCount >= getFullByteCount()
+          || hasMaxFileCount(runs.get(runs.size() - 1))) {
         runs.add(new ArrayList<>());
         runByteCount = 0;
       }
@@ -190,7 +182,11 @@ record CompactionPlanner(
   }
 
   private boolean isFull(List<DataFile> run) {
-    return new FileGroup(run).sumLiveByteCounts() >= getFullByteCount();
+    return new FileGroup(run).sumLiveByteCounts() >= getFullByteCount() || hasMaxFileCount(run);
+  }
+
+  private boolean hasMaxFileCount(List<DataFile> run) {
+    return options.scope() == CompactionScope.DUE && run.size() >= MAX_DUE_GROUP_FILE_COUNT;
   }
 
   /** A run of small files that has reached this size is within 40% of the target. */
@@ -198,18 +194,18 @@ record CompactionPlanner(
     return options.targetByteCount() - options.targetByteCount() / 8;
   }
 
-  private boolean isSmall(DataFile file) {
+  boolean isSmall(DataFile file) {
     return file.getByteCount() <= options.targetByteCount() / 2 && !MarkerFiles.isMarkerFile(file);
   }
 
   /**
    * From a quarter on, a rewrite copies at most three rows for each one that it drops. A stream's
-   * tiny file waits for its tier.
+   * tiny file waits for its merge.
    */
   private boolean isSparse(DataFile file, boolean isIdle) {
     return file.getDeletedRowCount() > 0
         && file.getDeletedRowCount() * 4 >= file.getPhysicalRowCount()
-        && (isIdle || !isSmall(file) || file.getByteCount() > TINY_BYTE_COUNT);
+        && (isIdle || !isSmall(file) || file.getByteCount() > MergePolicy.TINY_BYTE_COUNT);
   }
 
   /** Removing a marker before it expires would let a late upsert revive its row. */

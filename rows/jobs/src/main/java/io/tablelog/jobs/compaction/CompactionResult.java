@@ -28,8 +28,17 @@ public record CompactionResult(
     return new CompactionResult(
         Math.max(version, committedVersion),
         commitCount + 1,
-        addFiles(added, addedFiles),
-        addFiles(removed, removedFiles),
+        addTotals(added, FileGroups.computeTotals(addedFiles)),
+        addTotals(removed, FileGroups.computeTotals(removedFiles)),
+        deferredPartitionCount);
+  }
+
+  CompactionResult withCommitsOf(CompactionResult other) {
+    return new CompactionResult(
+        Math.max(version, other.version),
+        commitCount + other.commitCount,
+        addTotals(added, other.added),
+        addTotals(removed, other.removed),
         deferredPartitionCount);
   }
 
@@ -37,10 +46,10 @@ public record CompactionResult(
     return new CompactionResult(version, commitCount, added, removed, count);
   }
 
-  private static FileTotals addFiles(FileTotals totals, List<DataFile> files) {
+  private static FileTotals addTotals(FileTotals first, FileTotals second) {
     return new FileTotals(
-        totals.fileCount() + files.size(),
-        totals.rowCount() + FileGroups.sumRowCounts(files),
-        totals.byteCount() + FileGroups.sumByteCounts(files));
+        first.fileCount() + second.fileCount(),
+        first.rowCount() + second.rowCount(),
+        first.byteCount() + second.byteCount());
   }
 }

@@ -1,10 +1,14 @@
 package io.tablelog.jobs.compaction;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tablelog.client.CommitOutcomeUnknownException;
 import io.tablelog.client.LeaseClosedException;
 import io.tablelog.client.Snapshot;
@@ -25,19 +29,23 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Compacts one table. It first examines every partition, and later only those that have changed.
- * Not thread-safe. Any number of compactors may share a table, and each works on other partitions.
+ * Not thread-safe. Any number of compactors may share a table, and each works on other files.
  */
 public final class Compactor {
-  /** The default time between the steps of continuous compaction. */
+  /** The default of the longest time between the steps of continuous compaction. */
   public static final Duration DEFAULT_INTERVAL = Duration.ofSeconds(10);
 
   /**
@@ -58,6 +66,12 @@ public final class Compactor {
    */
   private static final int FOOTERS_PER_STEP = 4096;
 
+  /** How often steps look for the end of a batch that runs in the background. */
+  private static final Duration PENDING_WORK_INTERVAL = Duration.ofMillis(250);
+
+  /** The shortest time between steps while another compactor takes the new files. */
+  private static final Duration STANDBY_INTERVAL = Duration.ofSeconds(1);
+
   private final Table table;
   private final FileStores fileStores;
   private final GroupCopier copier;
@@ -72,9 +86,12 @@ public final class Compactor {
   private @Nullable DroppedColumnTracker droppedColumns;
   private long definitionVersion;
   private boolean hasEarlierCommit;
+  private @Nullable Head lastHead;
+  private long nextStepNanos = System.nanoTime();
+  private long nextCompleteUpdateNanos = System.nanoTime();
 
   /** A version of the table, with the planner for its definition and for the current time. */
-  private record Head(Snapshot snapshot, CompactionPlanner planner) {}
+  private record Head(Snapshot snapshot, CompactionPlanner planner, Supplier<LeaseClaims> claims) {}
 
   Compactor(
       Table table,
@@ -100,7 +117,7 @@ public final class Compactor {
     this.filterFactory = filterFactory;
   }
 
-  /** Sets the time between steps, which determines when a partition counts as idle. */
+  /** Sets the longest time between steps, which determines when a partition counts as idle. */
   public void setInterval(Duration interval) {
     checkArgument(
         !interval.isNegative() && !interval.isZero(), "interval=%s is not positive", interval);
@@ -126,7 +143,20 @@ public final class Compactor {
   private CompactionResult compactScope(Duration busyTimeout) {
     Head head = readHead(Instant.MAX, Integer.MAX_VALUE);
     CompactionPass pass = beginPass(head);
+    Set<Partition> splitPartitions =
+        Set.copyOf(
+            Maps.filterValues(
+                    tracker.getDueSummaries(),
+                    summary ->
+                        summary.smallFileCount() > CompactionPlanner.MAX_DUE_GROUP_FILE_COUNT)
+                .keySet());
     compactPartitions(pass, head, tracker.getDueSummaries());
+    if (options.scope() == CompactionScope.DUE && !splitPartitions.isEmpty()) {
+      // The outputs of a backlog's groups may be due in turn.
+      head = readHead(Instant.MIN, Integer.MAX_VALUE);
+      compactPartitions(
+          pass, head, Maps.filterKeys(tracker.getDueSummaries(), splitPartitions::contains));
+    }
     Stopwatch stopwatch = Stopwatch.createStarted();
     while (pass.getResult().deferredPartitionCount() > 0
         && stopwatch.elapsed().compareTo(busyTimeout) < 0) {
@@ -144,54 +174,116 @@ public final class Compactor {
   }
 
   /**
-   * Commits at most one batch of the compactions that save readers most, and one of the purges with
-   * the earliest deadlines. Repeated steps therefore starve neither kind, and reach a stream's new
-   * files within seconds whatever the backlog. A commit that waits for a reservation continues in
-   * the background, and a later step's result includes it.
+   * Commits at most one batch each of the short, medium and long compactions that save readers
+   * most, and one of the purges with the earliest deadlines. Repeated steps therefore starve no
+   * kind. A commit that waits for a reservation continues in the background, and a later step's
+   * result includes it.
    *
    * @throws IncompleteCompactionException if some files cannot be read; later steps omit them for
    *     ten minutes
    */
   public CompactionResult runStep() {
-    return StorageFailures.callTranslated(this::compactDueFiles);
+    return StorageFailures.callTranslated(
+        () -> compactDueFiles(MoreExecutors.directExecutor(), /* isComplete= */ true));
   }
 
-  private CompactionResult compactDueFiles() {
+  /**
+   * Like {@link #runStep}, but waits only for the short compactions. The other batches continue on
+   * {@code executor}, and a later step's result includes them. Internal to Tablelog's modules.
+   */
+  public CompactionResult startStep(Executor executor) {
+    return StorageFailures.callTranslated(
+        () -> compactDueFiles(executor, System.nanoTime() - nextCompleteUpdateNanos >= 0));
+  }
+
+  /**
+   * Returns the time until the next step, which follows the rate of the table's commits. Internal
+   * to Tablelog's modules.
+   */
+  public Duration getStepDelay() {
+    return Duration.ofNanos(Math.max(0, nextStepNanos - System.nanoTime()));
+  }
+
+  private CompactionResult compactDueFiles(Executor executor, boolean isComplete) {
+    long startNanos = System.nanoTime();
+    nextStepNanos = startNanos + interval.toNanos();
+    if (isComplete) {
+      nextCompleteUpdateNanos = nextStepNanos;
+    }
+    // Batches are collected before the head is read, or their inputs could be planned again.
+    CompactionPass pass = lastHead == null ? null : beginPass(lastHead);
+    if (pass != null) {
+      steps.collectResults(pass);
+    }
     Head head =
-        readHead(table.getClock().instant().minus(UNREADABLE_RETRY_DELAY), FOOTERS_PER_STEP);
-    CompactionPass pass = beginPass(head);
-    steps.runStep(pass, head.snapshot(), head.planner());
+        readHead(
+            table.getClock().instant().minus(UNREADABLE_RETRY_DELAY),
+            isComplete ? FOOTERS_PER_STEP : 0,
+            isComplete);
+    pass = pass == null ? beginPass(head) : pass;
+    pass.recordReadVersion(head.snapshot().getVersion());
+    Duration stepInterval = tracker.getActivity().updateStepInterval(interval);
+    steps.runStep(
+        new StepRunner.Step(
+            head.snapshot(),
+            head.planner(),
+            head.claims(),
+            () -> createPass(head),
+            executor,
+            interval),
+        pass);
+    if (steps.hasMoreWork()) {
+      stepInterval = Duration.ZERO;
+    } else if (steps.hasPendingWork()) {
+      stepInterval = Comparators.min(stepInterval, PENDING_WORK_INTERVAL);
+    } else if (steps.isStandby()) {
+      stepInterval = Comparators.max(stepInterval, Comparators.min(interval, STANDBY_INTERVAL));
+    }
+    nextStepNanos = startNanos + stepInterval.toNanos();
     return pass.finishPass();
   }
 
   /**
    * Runs one pass, and then steps of {@link CompactionScope#DUE} until the thread is interrupted:
-   * one every {@code interval}, and more while there is a backlog. A failure of storage, a server,
-   * a lease or a file is logged, and the work is repeated.
+   * one every {@code interval}, and more while commits are frequent or there is a backlog. A
+   * failure of storage, a server, a lease or a file is logged, and the work is repeated.
    */
   public void runContinuously(Duration interval, Consumer<CompactionResult> listener)
       throws InterruptedException {
     setInterval(interval);
-    while (true) {
-      Stopwatch stopwatch = Stopwatch.createStarted();
-      try {
-        listener.accept(options.scope() == CompactionScope.DUE ? runStep() : runPass());
-        options = options.withScope(CompactionScope.DUE);
-        while (hasMoreWork()) {
-          listener.accept(runStep());
-        }
-      } catch (IncompleteCompactionException e) {
-        options = options.withScope(CompactionScope.DUE);
-        logFailure(e);
-      } catch (RuntimeException e) {
-        if (isTransient(e) || e.getCause() instanceof StorageException) {
-          logFailure(e);
-        } else if (!Thread.currentThread().isInterrupted()) {
-          throw e;
-        }
+    ExecutorService executor =
+        Executors.newCachedThreadPool(
+            new ThreadFactoryBuilder()
+                .setDaemon(true)
+                .setNameFormat("tablelog-compaction-%d")
+                .build());
+    try {
+      while (true) {
+        Thread.sleep(runContinuousStep(executor, listener).plusNanos(999_999).toMillis());
       }
-      Thread.sleep(Math.max(0, interval.minus(stopwatch.elapsed()).toMillis()));
+    } finally {
+      executor.shutdownNow();
+      Uninterruptibles.awaitTerminationUninterruptibly(executor);
     }
+  }
+
+  /** Returns the delay of the next call. */
+  private Duration runContinuousStep(Executor executor, Consumer<CompactionResult> listener) {
+    try {
+      listener.accept(options.scope() == CompactionScope.DUE ? startStep(executor) : runPass());
+      options = options.withScope(CompactionScope.DUE);
+      return getStepDelay();
+    } catch (IncompleteCompactionException e) {
+      options = options.withScope(CompactionScope.DUE);
+      logFailure(e);
+    } catch (RuntimeException e) {
+      if (isTransient(e) || e.getCause() instanceof StorageException) {
+        logFailure(e);
+      } else if (!Thread.currentThread().isInterrupted()) {
+        throw e;
+      }
+    }
+    return interval;
   }
 
   /** Returns whether the last step left work that another step could take at once. */
@@ -224,32 +316,49 @@ public final class Compactor {
 
   /** Updates the tracker. Files that failed at or before {@code retryTime} are planned again. */
   private Head readHead(Instant retryTime, int maxFooterCount) {
+    return readHead(retryTime, maxFooterCount, /* isComplete= */ true);
+  }
+
+  /** Unless {@code isComplete}, it reads only what the newest commits can have made due. */
+  private Head readHead(Instant retryTime, int maxFooterCount, boolean isComplete) {
     Snapshot snapshot = table.getSnapshot();
     TableDefinition definition = snapshot.getDefinition();
+    DroppedColumnTracker columns = updateDroppedColumns(snapshot, maxFooterCount);
+    PurgeSchedule purgeSchedule =
+        isComplete
+                || lastHead == null
+                || lastHead.snapshot().getDefinitionVersion() != snapshot.getDefinitionVersion()
+            ? PurgeSchedule.loadSchedule(table.getObjectStore(), definition, columns)
+            : lastHead.planner().purgeSchedule();
+    Supplier<LeaseClaims> claims = Suppliers.memoize(() -> LeaseClaims.readAll(table));
     CompactionPlanner planner =
         new CompactionPlanner(
             options
                 .withDefaultsOf(definition)
                 .withFilter(filterFactory.apply(definition.getSchema())),
-            PurgeSchedule.loadSchedule(
-                table.getObjectStore(), definition, updateDroppedColumns(snapshot, maxFooterCount)),
+            purgeSchedule,
             interval.multipliedBy(IDLE_INTERVAL_COUNT),
-            table.getClock().instant());
+            table.getClock().instant(),
+            file -> steps.isRewriting(file) || claims.get().isDeclared(file));
     unreadableFiles.expireFailures(retryTime).forEach(tracker::invalidateSummary);
-    tracker.updateSummaries(snapshot, planner);
-    return new Head(snapshot, planner);
+    tracker.updateSummaries(snapshot, planner, isComplete);
+    lastHead = new Head(snapshot, planner, claims);
+    return lastHead;
   }
 
   private CompactionPass beginPass(Head head) {
     hasEarlierCommit = hasCommitted();
-    lastPass =
-        new CompactionPass(
-            table,
-            fileStores,
-            new IsolatingCopier(table, copier, options, unreadableFiles),
-            head.snapshot().getVersion(),
-            options.scope() == CompactionScope.DELETED_ROWS ? "compact: purge" : "compact");
+    lastPass = createPass(head);
     return lastPass;
+  }
+
+  private CompactionPass createPass(Head head) {
+    return new CompactionPass(
+        table,
+        fileStores,
+        new IsolatingCopier(table, copier, options, unreadableFiles),
+        head.snapshot().getVersion(),
+        options.scope() == CompactionScope.DELETED_ROWS ? "compact: purge" : "compact");
   }
 
   /** Returns null for the scopes that are not responsible for erasure. */
@@ -271,7 +380,7 @@ public final class Compactor {
 
   private void compactPartitions(CompactionPass pass, Head head, Map<Partition, Summary> due) {
     List<List<Partition>> batches =
-        WorkKind.COMPACTION.splitPartitions(
+        WorkKind.LONG_COMPACTION.splitPartitions(
             due,
             Summary::sumCosts,
             copier.getBatchByteCount(),
@@ -281,16 +390,15 @@ public final class Compactor {
     for (List<Partition> partitions : batches) {
       // A long pass must not depend on the retention of its first version.
       Snapshot snapshot = completedCount == 0 ? head.snapshot() : table.getSnapshot();
-      Map<Boolean, List<Partition>> byDeclaration =
-          partitions.stream()
-              .collect(Collectors.partitioningBy(LeaseClaims.readAll(table)::isDeclared));
-      requireNonNull(byDeclaration.get(true)).forEach(pass::deferPartition);
+      CompactionPlanner planner =
+          head.planner().withDeclarations(LeaseClaims.readAll(table)::isDeclared);
       List<FileGroup> groups =
-          tracker
-              .planPartitions(snapshot, head.planner(), requireNonNull(byDeclaration.get(false)))
-              .stream()
+          tracker.planPartitions(snapshot, planner, partitions).stream()
               .flatMap(plan -> plan.listGroups().stream())
               .toList();
+      partitions.stream()
+          .filter(Maps.filterValues(tracker.getDueSummaries(), Summary::isBlocked)::containsKey)
+          .forEach(pass::deferPartition);
       progress.reportProgress("Compacting partitions", completedCount, totalCount);
       FileGroups.splitByWeight(groups, FileGroup::computeCost, copier.getBatchByteCount())
           .forEach(pass::compactBatch);

@@ -41,6 +41,10 @@ final class DroppedColumnTracker {
     this.search = search;
   }
 
+  boolean hasUnexaminedFiles() {
+    return !unexaminedCounts.isEmpty();
+  }
+
   boolean hasDropsOf(DroppedColumnSearch other) {
     return search.drops().size() == other.drops().size();
   }

@@ -14,7 +14,7 @@ public record FileGroup(List<DataFile> files) implements Serializable {
   private static final long READ_OVERHEAD_BYTE_COUNT = 1 << 20;
 
   /** The same for the copier, which prefetches many files. */
-  private static final long COPY_OVERHEAD_BYTE_COUNT = 128 << 10;
+  private static final long COPY_OVERHEAD_BYTE_COUNT = 32 << 10;
 
   /** The same for the upload and the commit of a group. */
   private static final long GROUP_OVERHEAD_BYTE_COUNT = 1 << 20;
@@ -53,7 +53,9 @@ public record FileGroup(List<DataFile> files) implements Serializable {
   /** Returns what the rewrite saves each later scan of the partition, over its cost. */
   double computePriority() {
     long deletedByteCount = FileGroups.sumByteCounts(files) - sumLiveByteCounts();
-    return (double) (deletedByteCount + (files.size() - 1) * READ_OVERHEAD_BYTE_COUNT)
+    // A vector is one more object to read.
+    long vectorCount = files.stream().filter(file -> file.getDeletedRowCount() > 0).count();
+    return (double) (deletedByteCount + (files.size() - 1 + vectorCount) * READ_OVERHEAD_BYTE_COUNT)
         / computeCost();
   }
 

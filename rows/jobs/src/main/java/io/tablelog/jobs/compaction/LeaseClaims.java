@@ -1,24 +1,28 @@
 package io.tablelog.jobs.compaction;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tablelog.client.LeaseInfo;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
- * The rows that transactions have declared or reserved. Compactors read them only to avoid
- * duplicate work and delays: the log checks every commit regardless.
+ * The files and rows that transactions have declared or reserved. Compactors read them only to
+ * avoid duplicate work and delays: the log checks every commit regardless.
+ *
+ * @param declaredFiles the {@link FileDeclarations} of compactors
+ * @param declaredRows the declarations of other transactions
  */
-record LeaseClaims(BoundPredicate declaredRows, BoundPredicate reservedRows) {
-  /** Longer than a compactor needs to withdraw a declaration that came second. */
-  private static final Duration WITHDRAWAL_TIMEOUT = Duration.ofSeconds(1);
-
+record LeaseClaims(
+    BoundPredicate declaredFiles, BoundPredicate declaredRows, BoundPredicate reservedRows) {
   /** Reads the claims of all transactions. */
   static LeaseClaims readAll(Table table) {
     return readLeases(table, lease -> true);
@@ -30,19 +34,13 @@ record LeaseClaims(BoundPredicate declaredRows, BoundPredicate reservedRows) {
     return readLeases(table, lease -> lease.id() != ownLeaseId);
   }
 
-  /** Like {@link #readOthers}, but first lets other compactors withdraw from {@code partitions}. */
-  static LeaseClaims readClaimsAfterBackoff(
-      Table table, Transaction own, List<Partition> partitions) {
-    LeaseClaims claims = readOthers(table, own);
-    if (partitions.stream().noneMatch(claims::isDeclared)) {
-      return claims;
-    }
-    Delays.sleepFor(WITHDRAWAL_TIMEOUT);
-    return readOthers(table, own);
+  /** Returns whether any transaction intends to rewrite {@code file}. */
+  boolean isDeclared(DataFile file) {
+    return FileDeclarations.containsFile(declaredFiles, file) || isOverwritten(file.getPartition());
   }
 
-  /** Returns whether a transaction intends to rewrite files of {@code partition}. */
-  boolean isDeclared(Partition partition) {
+  /** Returns whether a transaction other than a compaction has declared {@code partition}. */
+  boolean isOverwritten(Partition partition) {
     return mayMatch(declaredRows, partition);
   }
 
@@ -52,24 +50,28 @@ record LeaseClaims(BoundPredicate declaredRows, BoundPredicate reservedRows) {
   }
 
   private static boolean mayMatch(BoundPredicate predicate, Partition partition) {
-    return predicate.mayMatch(DataFile.builder().setPath("any").setPartition(partition).build());
+    return !predicate.equals(BoundPredicate.ALWAYS_FALSE)
+        && predicate.mayMatch(DataFile.builder().setPath("any").setPartition(partition).build());
   }
 
   private static LeaseClaims readLeases(Table table, Predicate<LeaseInfo> isIncluded) {
     Instant now = table.getClock().instant();
     List<LeaseInfo> leases = table.getLeases().stream().filter(isIncluded).toList();
     // The holder of an overdue lease has died or is paused. If it resumes, its commit is checked.
-    List<BoundPredicate> declared =
+    Map<Boolean, List<BoundPredicate>> declared =
         leases.stream()
             .filter(lease -> lease.renewedAt().plus(lease.timeout()).isAfter(now))
             .flatMap(lease -> lease.declaredPredicate().stream())
-            .toList();
+            .collect(Collectors.partitioningBy(FileDeclarations::isFileDeclaration));
     List<BoundPredicate> reserved =
         leases.stream()
             .flatMap(lease -> lease.reservations().stream())
             .filter(reservation -> reservation.endTime().isAfter(now))
             .map(LeaseInfo.ReservedRows::predicate)
             .toList();
-    return new LeaseClaims(BoundPredicate.or(declared), BoundPredicate.or(reserved));
+    return new LeaseClaims(
+        BoundPredicate.or(requireNonNull(declared.get(true))),
+        BoundPredicate.or(requireNonNull(declared.get(false))),
+        BoundPredicate.or(reserved));
   }
 }

@@ -1,5 +1,8 @@
 package io.tablelog.jobs.compaction;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.tablelog.client.Table;
 import io.tablelog.client.TablelogException;
@@ -13,7 +16,9 @@ import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.storage.ObjectStore;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -40,6 +45,7 @@ public final class LocalGroupCopier implements GroupCopier {
   private static final int BUFFER_DIVISOR = 6;
 
   private static final long MIN_BUFFER_BYTE_COUNT = 16 << 20;
+  private static final long MAX_MEDIUM_BUFFER_BYTE_COUNT = 64 << 20;
   private static final long MAX_BUFFER_BYTE_COUNT = 1 << 30;
   private static final long HEAP_BYTE_COUNT = Runtime.getRuntime().maxMemory();
 
@@ -47,7 +53,9 @@ public final class LocalGroupCopier implements GroupCopier {
   private final ProgressListener progress;
   private final WriterOptions writerOptions;
   private final int threadCount;
-  private final Semaphore permits;
+
+  /** Separate for each size of group, so that a short copy never waits for a long one. */
+  private final Map<WorkKind, Semaphore> permitsByKind;
 
   public LocalGroupCopier(
       FileStores fileStores,
@@ -58,7 +66,10 @@ public final class LocalGroupCopier implements GroupCopier {
     this.progress = progress;
     this.threadCount = computeThreadCount(maxThreadCount);
     this.writerOptions = writerOptions;
-    this.permits = new Semaphore(threadCount * PERMITS_PER_THREAD, true);
+    this.permitsByKind =
+        Maps.toMap(
+            EnumSet.allOf(WorkKind.class),
+            kind -> new Semaphore(threadCount * PERMITS_PER_THREAD, true));
   }
 
   /** Returns how many of {@code maxThreadCount} copying threads fit in the heap. */
@@ -92,7 +103,7 @@ public final class LocalGroupCopier implements GroupCopier {
           WriterOptions groupOptions =
               writerOptions
                   .withTargetByteCount(group.computeOutputLimit(options.targetByteCount()))
-                  .withMemoryByteCount(computeBufferByteCount(groupThreadCount));
+                  .withMemoryByteCount(computeBufferByteCount(groupThreadCount, byteCount));
           FileCopier copier =
               new FileCopier(
                   reader, store, transaction.getFileAllocator()::allocatePath, groupOptions);
@@ -116,15 +127,18 @@ public final class LocalGroupCopier implements GroupCopier {
         });
   }
 
-  private long computeBufferByteCount(int groupThreadCount) {
+  private long computeBufferByteCount(int groupThreadCount, long groupByteCount) {
     long heapByteCount = HEAP_BYTE_COUNT / threadCount * groupThreadCount;
     return Longs.constrainToRange(
         (heapByteCount - READER_BYTE_COUNT) / BUFFER_DIVISOR,
         MIN_BUFFER_BYTE_COUNT,
-        MAX_BUFFER_BYTE_COUNT);
+        groupByteCount <= WorkKind.MAX_MEDIUM_BYTE_COUNT
+            ? MAX_MEDIUM_BUFFER_BYTE_COUNT
+            : MAX_BUFFER_BYTE_COUNT);
   }
 
   private FileCopy runWithPermits(FileGroup group, int permitCount, Supplier<FileCopy> copyGroup) {
+    Semaphore permits = requireNonNull(permitsByKind.get(WorkKind.classifyCompaction(group)));
     permits.acquireUninterruptibly(permitCount);
     try {
       return copyGroup.get();

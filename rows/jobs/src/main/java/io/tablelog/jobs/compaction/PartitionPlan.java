@@ -2,6 +2,7 @@ package io.tablelog.jobs.compaction;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -15,6 +16,8 @@ record PartitionPlan(List<FileGroup> compactions, List<FileGroup> purges, Summar
    * What a compactor keeps in memory about a partition.
    *
    * @param priority the highest of the compactions' priorities
+   * @param costs those of the groups, by kind
+   * @param isBlocked whether a due file is in no group, because a transaction has declared it
    * @param pendingPurgeByteCount the size of all files with deleted rows or dropped columns, due or
    *     not
    * @param purgeDeadline the earliest of those files' deadlines, or {@link Instant#MAX}
@@ -23,18 +26,18 @@ record PartitionPlan(List<FileGroup> compactions, List<FileGroup> purges, Summar
   record Summary(
       int smallFileCount,
       double priority,
-      long compactionCost,
-      long purgeCost,
+      Map<WorkKind, Long> costs,
+      boolean isBlocked,
       long pendingPurgeByteCount,
       Instant purgeDeadline,
       Instant lastWriteTime,
       Instant expiryTime) {
     boolean hasDueWork() {
-      return sumCosts() > 0;
+      return isBlocked || !costs.isEmpty();
     }
 
     long sumCosts() {
-      return compactionCost + purgeCost;
+      return costs.values().stream().mapToLong(Long::longValue).sum();
     }
   }
 

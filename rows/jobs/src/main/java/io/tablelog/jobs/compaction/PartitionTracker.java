@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -63,10 +64,15 @@ final class PartitionTracker {
   private final Table table;
   private final UnreadableFiles unreadableFiles;
   private final Map<Partition, Summary> summaries = new HashMap<>();
+  private final Map<Partition, Summary> dueSummaries = new HashMap<>();
+  private final CommitActivity activity = new CommitActivity();
   private final Set<Partition> stalePartitions = new HashSet<>();
 
-  /** The stale partitions that a commit other than a compaction has changed. */
-  private final Set<Partition> writtenPartitions = new HashSet<>();
+  /**
+   * The partitions that a commit other than a compaction has changed since their last plan, each
+   * with the number of files that it has gained.
+   */
+  private final Map<Partition, Integer> writtenPartitions = new HashMap<>();
 
   private @Nullable PlanInputs inputs;
   private long version;
@@ -76,8 +82,12 @@ final class PartitionTracker {
     this.unreadableFiles = unreadableFiles;
   }
 
-  /** Brings the summaries up to {@code snapshot}. */
-  void updateSummaries(Snapshot snapshot, CompactionPlanner planner) {
+  /**
+   * Brings the summaries up to {@code snapshot}.
+   *
+   * @param isComplete false to postpone the partitions whose new files cannot make a merge due
+   */
+  void updateSummaries(Snapshot snapshot, CompactionPlanner planner, boolean isComplete) {
     PlanInputs current =
         new PlanInputs(
             snapshot.getDefinitionVersion(),
@@ -87,15 +97,16 @@ final class PartitionTracker {
     if (current.equals(inputs)
         && version >= snapshot.getOldestRetainedVersion()
         && snapshot.getVersion() - version <= MAX_REPLAYED_VERSION_COUNT) {
-      scanChangedPartitions(snapshot, planner);
+      scanChangedPartitions(snapshot, planner, isComplete);
     } else {
       inputs = null;
       summaries.clear();
+      dueSummaries.clear();
+      writtenPartitions.clear();
       planFiles(snapshot, planner, null, plan -> {});
       inputs = current;
     }
     stalePartitions.clear();
-    writtenPartitions.clear();
     version = snapshot.getVersion();
   }
 
@@ -114,14 +125,33 @@ final class PartitionTracker {
           planFiles(snapshot, planner, new LinkedHashSet<>(partitions), plans::add);
       partitions.stream()
           .filter(partition -> !planned.contains(partition))
-          .forEach(summaries::remove);
+          .forEach(
+              partition -> {
+                summaries.remove(partition);
+                dueSummaries.remove(partition);
+                writtenPartitions.remove(partition);
+              });
     }
     return plans;
   }
 
   /** Returns a view of the summaries that have due work. */
   Map<Partition, Summary> getDueSummaries() {
-    return Maps.filterValues(summaries, Summary::hasDueWork);
+    return Collections.unmodifiableMap(dueSummaries);
+  }
+
+  CommitActivity getActivity() {
+    return activity;
+  }
+
+  /** Returns when work becomes due without any further commit, which may be in the past. */
+  Instant computeDueTime() {
+    return inputs != null && dueSummaries.isEmpty() && writtenPartitions.isEmpty()
+        ? summaries.values().stream()
+            .map(Summary::expiryTime)
+            .min(Comparator.naturalOrder())
+            .orElse(Instant.MAX)
+        : Instant.MIN;
   }
 
   CompactionBacklog computeBacklog() {
@@ -135,7 +165,8 @@ final class PartitionTracker {
             .min(Comparator.naturalOrder()));
   }
 
-  private void scanChangedPartitions(Snapshot snapshot, CompactionPlanner planner) {
+  private void scanChangedPartitions(
+      Snapshot snapshot, CompactionPlanner planner, boolean isComplete) {
     if (snapshot.getVersion() > version) {
       for (Change change :
           table.readChanges(version, snapshot.getVersion(), Predicates.alwaysTrue())) {
@@ -144,22 +175,43 @@ final class PartitionTracker {
           inputs = null;
           return;
         }
-        Set<Partition> changed =
-            change.entry().kind() == HistoryEntry.Kind.COMPACTION
-                ? stalePartitions
-                : writtenPartitions;
-        Iterables.concat(change.addedFiles(), change.removedFiles())
-            .forEach(file -> changed.add(file.getPartition()));
+        recordChange(change);
       }
     }
-    stalePartitions.addAll(writtenPartitions);
-    stalePartitions.addAll(
-        Maps.filterValues(summaries, summary -> !summary.expiryTime().isAfter(planner.now()))
-            .keySet());
+    if (isComplete) {
+      stalePartitions.addAll(writtenPartitions.keySet());
+      stalePartitions.addAll(
+          Maps.filterValues(
+                  summaries,
+                  summary -> summary.isBlocked() || !summary.expiryTime().isAfter(planner.now()))
+              .keySet());
+    }
     for (List<Partition> partitions :
         Iterables.partition(new TreeSet<>(stalePartitions), MAX_SCANNED_PARTITION_COUNT)) {
       var unused = planPartitions(snapshot, planner, partitions);
     }
+  }
+
+  private void recordChange(Change change) {
+    activity.recordChange(change);
+    Map<Partition, Integer> gainedCounts = new HashMap<>();
+    change.addedFiles().forEach(file -> gainedCounts.merge(file.getPartition(), 1, Integer::sum));
+    change
+        .removedFiles()
+        .forEach(file -> gainedCounts.merge(file.getPartition(), -1, Integer::sum));
+    if (change.entry().kind() == HistoryEntry.Kind.COMPACTION) {
+      stalePartitions.addAll(gainedCounts.keySet());
+      return;
+    }
+    gainedCounts.forEach(
+        (partition, gainedCount) -> {
+          Summary summary = summaries.get(partition);
+          int plannedCount = summary == null ? 1 : summary.smallFileCount();
+          if (plannedCount + writtenPartitions.merge(partition, gainedCount, Integer::sum)
+              >= MergePolicy.MIN_DUE_COUNT) {
+            stalePartitions.add(partition);
+          }
+        });
   }
 
   /**
@@ -195,9 +247,9 @@ final class PartitionTracker {
       }
       List<DataFile> partitionFiles = examined.remove();
       Partition partition = partitionFiles.get(0).getPartition();
-      Summary previous = summaries.remove(partition);
+      Summary previous = summaries.get(partition);
       Instant lastWriteTime =
-          previous == null || writtenPartitions.contains(partition)
+          previous == null || writtenPartitions.containsKey(partition)
               ? Comparators.min(snapshot.getTimestamp(), planner.now())
               : previous.lastWriteTime();
       if (inputs == null
@@ -210,6 +262,9 @@ final class PartitionTracker {
       PartitionPlan plan =
           planner.planPartition(partitionFiles, unreadableFiles.getPaths(), lastWriteTime);
       Summary summary = plan.summary();
+      summaries.remove(partition);
+      writtenPartitions.remove(partition);
+      dueSummaries.compute(partition, (unused, old) -> summary.hasDueWork() ? summary : null);
       if (summary.hasDueWork()
           || summary.smallFileCount() > 1
           || summary.pendingPurgeByteCount() > 0) {

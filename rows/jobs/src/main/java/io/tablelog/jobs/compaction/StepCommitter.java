@@ -42,6 +42,8 @@ final class StepCommitter {
   /** Their next copy is kept, so that frequent reservations cannot starve these partitions. */
   private final Set<Partition> discardedPartitions = new HashSet<>();
 
+  private long lastCommitVersion;
+
   StepCommitter(Table table) {
     this.table = table;
   }
@@ -73,9 +75,19 @@ final class StepCommitter {
       CompletableFuture<CompactionCommit.Result> commit = iterator.next();
       if (commit.isDone()) {
         iterator.remove();
-        pass.recordCommit(Transfers.awaitResult(commit));
+        CompactionCommit.Result result = Transfers.awaitResult(commit);
+        lastCommitVersion = Math.max(lastCommitVersion, result.version().orElse(0));
+        pass.recordCommit(result);
       }
     }
+  }
+
+  boolean hasPendingCommit() {
+    return !commits.isEmpty();
+  }
+
+  long getLastCommitVersion() {
+    return lastCommitVersion;
   }
 
   /** Omits the partitions that were reserved during the copy, if they would delay others. */

@@ -4,16 +4,16 @@ import com.google.common.collect.Maps;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** The files that a compactor failed to copy, and leaves out of its groups. Not thread-safe. */
+/** The files that a compactor failed to copy, and leaves out of its groups. Thread-safe. */
 final class UnreadableFiles {
   private record Failure(Partition partition, Instant time) {}
 
-  private final Map<String, Failure> failuresByPath = new HashMap<>();
+  private final Map<String, Failure> failuresByPath = new ConcurrentHashMap<>();
 
   void addFile(DataFile file, Instant failureTime) {
     failuresByPath.put(file.getPhysicalPath(), new Failure(file.getPartition(), failureTime));

@@ -42,6 +42,7 @@ class CompactionPlannerTest {
   @ParameterizedTest
   @CsvSource({
     "0, 50, 200, 1, 1",
+    "7000, 100, 200, 1, 9",
     "7000, 15, 200, 1, 3",
     "9000, 130, 200, 1, 150",
     "5000, 100, 1, 1, 5",
@@ -68,15 +69,15 @@ class CompactionPlannerTest {
           rewrittenByteCount += Iterables.getLast(smallFiles).getByteCount();
         }
         smallFiles.removeIf(file -> file.getByteCount() > TARGET_BYTE_COUNT / 2);
-        assertThat(smallFiles.size()).isLessThanOrEqualTo(80);
+        assertThat(smallFiles.size()).isLessThanOrEqualTo(14);
       }
     }
-    assertThat(rewrittenByteCount).isLessThanOrEqualTo(4 * appendedByteCount);
+    assertThat(rewrittenByteCount).isLessThanOrEqualTo(6 * appendedByteCount);
   }
 
   @Test
-  void combinesPartialTiersOnlyOnceThePartitionIsIdle() {
-    List<DataFile> files = Stream.generate(() -> createFile(10_000, 200)).limit(19).toList();
+  void combinesFewFilesOnlyOnceThePartitionIsIdle() {
+    List<DataFile> files = Stream.generate(() -> createFile(10_000, 200)).limit(10).toList();
 
     PartitionPlan active = planFiles(files, CompactionScope.DUE, START);
     assertThat(active.listGroups()).isEmpty();
@@ -146,7 +147,11 @@ class CompactionPlannerTest {
     CompactionOptions options =
         CompactionOptions.DEFAULT.withTargetByteCount(TARGET_BYTE_COUNT).withScope(scope);
     return new CompactionPlanner(
-            options, new PurgeSchedule(PURGE_AGE, /* droppedColumns= */ null), IDLE_TIMEOUT, now)
+            options,
+            new PurgeSchedule(PURGE_AGE, /* droppedColumns= */ null),
+            IDLE_TIMEOUT,
+            now,
+            file -> false)
         .planPartition(files, Set.of(), START);
   }
 

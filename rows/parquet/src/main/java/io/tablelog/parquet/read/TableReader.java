@@ -44,7 +44,7 @@ public final class TableReader {
   /** Usually holds the footer and the page indexes. */
   private static final int TAIL_BYTE_COUNT = 64 << 10;
 
-  private static final int MAX_PREFETCHED_FILE_COUNT = 32;
+  private static final int MAX_PREFETCHED_FILE_COUNT = 256;
   private static final long MAX_PREFETCHED_BYTE_COUNT = 32 << 20;
 
   private final TableDefinition definition;
