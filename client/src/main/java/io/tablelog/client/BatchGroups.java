@@ -3,6 +3,7 @@ package io.tablelog.client;
 import io.tablelog.core.file.DataFile;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls for groups of batches that need no transaction. Internal to Tablelog's modules. */
@@ -26,6 +27,18 @@ public final class BatchGroups {
               }
               return new Table(table, catalog);
             });
+  }
+
+  /** Looks for a batch in a version that a server has in memory, so it may miss a recent commit. */
+  public static CompletableFuture<Optional<Committed>> findKnownDuplicate(
+      Table table, GroupedBatch member) {
+    return Failures.callTranslated(
+        () ->
+            new BatchHistory(table.getAsync().getSession())
+                .findDuplicate(
+                    TableSession.selectAtLeast(0),
+                    member.getBatch(),
+                    member.toProto().getOperation()));
   }
 
   /** Withdraws files of {@code append}, such as those of a group that was refused. */

@@ -33,7 +33,7 @@ public final class GroupedBatch {
   /** Validates and returns the member that a request to a sequencer describes. */
   public static GroupedBatch fromProto(GroupMember member) {
     var unused = BatchId.fromMember(member);
-    return new GroupedBatch(member.toBuilder());
+    return new GroupedBatch(member.toBuilder().clearAppendedRowCount());
   }
 
   /** Commits only after {@code predecessor}, which may be an earlier member of the group. */
@@ -70,6 +70,11 @@ public final class GroupedBatch {
    */
   public GroupedBatch withRequestId(long requestId) {
     return new GroupedBatch(proto.toBuilder().setRequestId(requestId));
+  }
+
+  /** Records the rows of a combined append, which the history shows. */
+  public GroupedBatch withAppendedRowCount(long rowCount) {
+    return new GroupedBatch(proto.toBuilder().setAppendedRowCount(rowCount));
   }
 
   public BatchId getBatch() {

@@ -34,7 +34,12 @@ public record HistoryEntry(
     Optional<TableDefinition> definition,
     List<Member> members) {
   /** One batch of a group. The commit's own principal has vouched for {@code principal}. */
-  public record Member(BatchId batch, String operation, String principal) {}
+  public record Member(BatchId batch, String operation, String principal, long appendedRowCount) {
+    /** Describes a batch that is not an append. */
+    public Member(BatchId batch, String operation, String principal) {
+      this(batch, operation, principal, 0);
+    }
+  }
 
   /** What a commit does to the table. */
   public enum Kind {
@@ -70,7 +75,10 @@ public record HistoryEntry(
             .map(
                 member ->
                     new Member(
-                        BatchId.fromMember(member), member.getOperation(), member.getPrincipal()))
+                        BatchId.fromMember(member),
+                        member.getOperation(),
+                        member.getPrincipal(),
+                        member.getAppendedRowCount()))
             .toList());
   }
 

@@ -15,6 +15,7 @@ import io.tablelog.protocol.BatchConnection;
 import io.tablelog.protocol.BatchRequest;
 import io.tablelog.protocol.BatchResponse;
 import io.tablelog.protocol.BatchResult;
+import io.tablelog.protocol.Wire;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -30,8 +31,6 @@ import java.util.function.Function;
  * a commit or an unknown outcome.
  */
 final class SequencedCall {
-  /** Larger content is uploaded, so that it takes no memory of a server. */
-  private static final int MAX_INLINE_BYTE_COUNT = 500 << 10;
 
   private static final int MAX_CLOSED_LEASE_COUNT = 20;
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
@@ -73,7 +72,7 @@ final class SequencedCall {
     this.startNanos = scheduler.getNanoTime();
   }
 
-  /** See {@link SequencerClient#submitChanges}. */
+  /** See {@link SequencerClient#submitBatch}. */
   CompletableFuture<Optional<BatchResult>> startCall() {
     return Futures.callOperation(this::sendUnderLease)
         .handleAsync(
@@ -103,7 +102,7 @@ final class SequencedCall {
 
   private CompletableFuture<?> attachContent(HeldLease lease) {
     deleteUploadedContent();
-    if (content.length <= MAX_INLINE_BYTE_COUNT) {
+    if (content.length <= Wire.MAX_INLINE_BATCH_BYTE_COUNT) {
       request
           .setMember(member.withLease(lease.getId(), List.of()).toProto())
           .setContent(UnsafeByteOperations.unsafeWrap(content));
@@ -157,8 +156,8 @@ final class SequencedCall {
     int serverCount = route.getServers().size();
     switch (response.getOutcomeCase()) {
       case DECLINED -> {
-        if (++declineCount == serverCount) {
-          route.recordDecline();
+        if (++declineCount == serverCount || isAppend()) {
+          route.recordDecline(request.getKind());
           return completedFuture(response);
         }
       }
@@ -197,14 +196,23 @@ final class SequencedCall {
     return completedFuture(BatchResponses.encodeFailure(failure));
   }
 
+  private boolean isAppend() {
+    return request.getKind() == BatchRequest.Kind.APPEND;
+  }
+
   private CompletableFuture<BatchResponse> retryLater() {
+    if (isAppend()) {
+      return completedFuture(BatchResponse.newBuilder().setDeclined(lastProblem).build());
+    }
     Duration delay = retryDelay.plus(scheduler.drawJitter(retryDelay));
     retryDelay = Comparators.min(retryDelay.multipliedBy(2), MAX_RETRY_DELAY);
     return scheduler.completeAfter(delay).thenCompose(unused -> sendToServer(0, 0));
   }
 
   private void warmUpStandby(BatchConnection standby) {
-    if (request.hasContent() && scheduler.nextRandomLong() % BATCHES_PER_WARM_UP == 0) {
+    if (!isAppend()
+        && request.hasContent()
+        && scheduler.nextRandomLong() % BATCHES_PER_WARM_UP == 0) {
       var unused =
           standby.submitBatch(
               request.clone().setKind(BatchRequest.Kind.WARM_UP).build(), WARM_UP_TIMEOUT);
@@ -234,7 +242,7 @@ final class SequencedCall {
           if (needsNewLease && ++closedLeaseCount < MAX_CLOSED_LEASE_COUNT) {
             return sendUnderLease();
           }
-          return response.hasDeclined()
+          return response.hasDeclined() || isAppend()
               ? completedFuture(Optional.empty())
               : failedFuture(BatchResponses.decodeFailure(response));
         });

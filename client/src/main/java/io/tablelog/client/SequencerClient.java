@@ -35,20 +35,25 @@ public final class SequencerClient {
     this.requestTimeout = requestTimeout;
   }
 
-  /** Returns false if the catalog has no servers, or if all have just declined a change batch. */
-  public static boolean mayHaveSequencer(Table table) {
+  /** Returns false if the catalog has no servers, or if all have just declined such a batch. */
+  public static boolean mayAcceptBatch(Table table, BatchRequest.Kind kind) {
     return !table.getCatalog().getSequencers().connections.isEmpty()
-        && getRoute(table).mayHaveSequencer();
+        && !getRoute(table).isDeclined(kind);
   }
 
   /**
-   * Commits an encoded change batch. The future fails with the exceptions of any commit. It is
-   * empty if no server has a sequencer, and no copy of the batch can commit.
+   * Commits an encoded batch. The future fails with the exceptions of any commit. If it is empty,
+   * no copy of the batch can commit, and the caller does the work itself. For changes, that happens
+   * only if no server has a sequencer. An append neither waits for one nor takes its refusal as
+   * final.
    */
-  public static CompletableFuture<Optional<BatchResult>> submitChanges(
-      Table table, GroupedBatch member, byte[] content, long valueByteCount) {
-    return createCall(table, BatchRequest.Kind.CHANGES, member, content, valueByteCount)
-        .startCall();
+  public static CompletableFuture<Optional<BatchResult>> submitBatch(
+      Table table,
+      BatchRequest.Kind kind,
+      GroupedBatch member,
+      byte[] content,
+      long valueByteCount) {
+    return createCall(table, kind, member, content, valueByteCount).startCall();
   }
 
   /** Runs {@code commit} when the earlier calls for the writer of {@code batch} have outcomes. */

@@ -4,6 +4,7 @@ import io.tablelog.core.lease.RotatingLease;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.protocol.BatchConnection;
+import io.tablelog.protocol.BatchRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ final class SequencerRoute {
   private final Map<String, CompletableFuture<Void>> lastCallsByWriterId =
       new ConcurrentHashMap<>();
   private volatile int workingRank;
-  private volatile long declineExpiryNanos;
+  private final Map<BatchRequest.Kind, Long> declineNanos = new ConcurrentHashMap<>();
   private volatile boolean isClosed;
 
   /** {@code lease} protects no append's files, so a call may close it at any time. */
@@ -29,7 +30,6 @@ final class SequencerRoute {
     this.servers = servers;
     this.lease = lease;
     this.scheduler = scheduler;
-    this.declineExpiryNanos = scheduler.getNanoTime();
   }
 
   /** Returns the servers by rank, which is the same in all clients. */
@@ -50,12 +50,13 @@ final class SequencerRoute {
     workingRank = rank;
   }
 
-  boolean mayHaveSequencer() {
-    return scheduler.getNanoTime() - declineExpiryNanos >= 0;
+  boolean isDeclined(BatchRequest.Kind kind) {
+    Long nanos = declineNanos.get(kind);
+    return nanos != null && scheduler.getNanoTime() - nanos < DECLINE_VALIDITY.toNanos();
   }
 
-  void recordDecline() {
-    declineExpiryNanos = scheduler.getNanoTime() + DECLINE_VALIDITY.toNanos();
+  void recordDecline(BatchRequest.Kind kind) {
+    declineNanos.put(kind, scheduler.getNanoTime());
   }
 
   boolean isClosed() {

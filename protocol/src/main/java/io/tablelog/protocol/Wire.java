@@ -23,6 +23,9 @@ public final class Wire {
   /** The limit on the values of a batch for a server's sequencer. A larger one would stall it. */
   public static final int MAX_BATCH_VALUE_BYTE_COUNT = 32 << 20;
 
+  /** A batch with a larger encoding is uploaded, so that it takes no memory of a server. */
+  public static final int MAX_INLINE_BATCH_BYTE_COUNT = 500 << 10;
+
   /** The header that carries {@link #BEARER_PREFIX} and the token. */
   public static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);

@@ -49,6 +49,8 @@ final class WorkerCommandLine {
   /** Writers wait for a sequencer, so unlike the worker, it may use all processors. */
   static List<String> buildSequencerCommand(List<String> userOptions) {
     List<String> jvmOptions = listInheritedOptions();
+    // Identifies the process in lists that truncate its long class path.
+    jvmOptions.add("-Dtablelog.role=sequencer");
     jvmOptions.add("-Xms128m");
     jvmOptions.add("-Xmx" + computeSequencerHeapMib(ServerJvmOptions.getMemoryMib()) + "m");
     jvmOptions.add("-XX:+ExitOnOutOfMemoryError");

@@ -14,9 +14,10 @@ record MemberView(
     @Nullable String writerId,
     @Nullable Long batch,
     @Nullable String sourceId,
-    @Nullable String principal) {
+    @Nullable String principal,
+    long appendedRowCount) {
   static final List<String> HEADER =
-      List.of("operation", "writer_id", "batch", "source_id", "principal");
+      List.of("operation", "writer_id", "batch", "source_id", "principal", "appended_row_count");
 
   static MemberView describeMember(HistoryEntry.Member member) {
     BatchId batch = member.batch();
@@ -25,7 +26,8 @@ record MemberView(
         batch.isGenerated() ? null : batch.writerId(),
         batch.isGenerated() ? null : Long.valueOf(batch.batchNumber()),
         Strings.emptyToNull(batch.sourceId()),
-        Strings.emptyToNull(member.principal()));
+        Strings.emptyToNull(member.principal()),
+        member.appendedRowCount());
   }
 
   List<Object> toCells() {
@@ -34,6 +36,7 @@ record MemberView(
         replaceNull(writerId),
         replaceNull(batch),
         replaceNull(sourceId),
-        replaceNull(principal));
+        replaceNull(principal),
+        appendedRowCount);
   }
 }

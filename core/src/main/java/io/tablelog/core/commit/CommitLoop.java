@@ -56,6 +56,7 @@ public final class CommitLoop {
   private final BatchTracker batches = new BatchTracker();
   private final Reservations reservations;
   private final DelayedCommits delayed;
+  private final AppendsBehindGroups appends;
   private final Pacing pacing;
   private final InboxReader inboxReader;
   private final InboxWriter inboxWriter;
@@ -90,6 +91,7 @@ public final class CommitLoop {
     this.loop = MoreExecutors.newSequentialExecutor(scheduler);
     this.reservations = new Reservations(scheduler, /* logsAllHolds= */ serverAddress.isEmpty());
     this.delayed = new DelayedCommits(scheduler, loop, reservations, this::enqueueCommit);
+    this.appends = new AppendsBehindGroups(scheduler, loop, this::enqueueCommit);
     this.pacing = new Pacing(serverAddress, scheduler, isStoreThrottled);
     this.inboxReader =
         new InboxReader(store, follower, log, pacing, scheduler, loop, this::startCommit);
@@ -135,7 +137,8 @@ public final class CommitLoop {
 
   private void enqueueCommit(PendingCommit pending) {
     if (RequestClass.classifyCommit(pending.request) == RequestClass.RENEWAL
-        || pending.request.hasHold()) {
+        || pending.request.hasHold()
+        || AppendsBehindGroups.isReadingGroup(pending)) {
       queue.addFirst(pending);
     } else {
       queue.addLast(pending);
@@ -286,6 +289,7 @@ public final class CommitLoop {
   private boolean fillRound(Round round, TableState state, List<Decided> decided) {
     sortQueueByPriority();
     delayed.drainTo(queue);
+    appends.startRound();
     List<PendingCommit> deferred = Pacing.deferLargeRequests(queue);
     try {
       while (!queue.isEmpty() && !round.isFull()) {
@@ -295,6 +299,9 @@ public final class CommitLoop {
           continue;
         }
         queue.remove();
+        if (appends.tryDelayAppend(pending)) {
+          continue;
+        }
         Decision decision;
         try {
           decision = round.decideCommit(pending);
@@ -303,6 +310,9 @@ public final class CommitLoop {
           discardRound(state.getSequence() + 1, decided);
           failCommits(List.of(pending), failure);
           return false;
+        }
+        if (decision instanceof Answer answer) {
+          appends.recordAnswer(pending, answer, queue);
         }
         if (decision instanceof Answer answer && round.isEmpty()) {
           admission.answerWithoutWrite(pending, answer, state);

@@ -46,6 +46,9 @@ final class PendingCommit {
 
   Wait wait = Wait.NOT_STARTED;
 
+  /** Whether the request has had its one wait in {@link AppendsBehindGroups}. */
+  boolean hasWaitedForGroup;
+
   /** The stored form of another writer's request, or null if this process has the caller. */
   final @Nullable InboxRequest inboxRequest;
 

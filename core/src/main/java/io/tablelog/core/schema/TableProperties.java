@@ -39,6 +39,12 @@ public final class TableProperties {
   /** With the value "true", Iceberg's Java clients must plan their scans on the server. */
   public static final String ICEBERG_SERVER_PLANNING = "iceberg.server-planning";
 
+  /**
+   * Whether servers combine small appends: "true", or "false". By default, they do if the table has
+   * a primary key.
+   */
+  public static final String COMBINE_APPENDS = "combine-appends";
+
   /** With a field id appended, the key of that column's comment. */
   public static final String COMMENT_PREFIX = "comment.";
 
@@ -61,6 +67,12 @@ public final class TableProperties {
   /** Returns whether the properties let a job add vectors, which also needs format version 2. */
   public static boolean allowsDeletionVectors(TableDefinition definition) {
     return !"false".equals(definition.getProperties().get(DELETION_VECTORS));
+  }
+
+  /** Returns whether small appends may share files and a version. */
+  public static boolean combinesAppends(TableDefinition definition) {
+    String value = definition.getProperties().get(COMBINE_APPENDS);
+    return value == null ? definition.findPrimaryKey().isPresent() : value.equals("true");
   }
 
   /** Returns whether workers compact the table's files. */
@@ -161,7 +173,8 @@ public final class TableProperties {
     } else if (key.equals(DELETION_VECTORS)
         || key.equals(ICEBERG_SERVER_PLANNING)
         || key.equals(REQUIRE_BATCH_ID)
-        || key.equals(MAINTENANCE)) {
+        || key.equals(MAINTENANCE)
+        || key.equals(COMBINE_APPENDS)) {
       checkArgument(
           value.equals("true") || value.equals("false"),
           "Invalid table property %s: '%s' is neither true nor false",

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;
@@ -13,25 +12,18 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.read.DataFileReader;
-import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.DamagedObjectException;
-import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.ScratchDirectory;
-import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.FileEncoder;
 import io.tablelog.parquet.write.FileSchema;
 import io.tablelog.parquet.write.WriterOptions;
-import io.tablelog.storage.MemoryObjectStore;
-import io.tablelog.storage.ObjectStore;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -143,17 +135,8 @@ final class ChangeBatchCodec {
   }
 
   private static DataFileReader openRows(TableDefinition definition, int rowCount, byte[] content) {
-    List<Field> columns = listStoredColumns(definition.getSchema().getFields());
-    DataFile file =
-        DataFile.builder()
-            .setPath("changes")
-            .setByteCount(content.length)
-            .setRowCount(rowCount)
-            .build();
-    ObjectStore memory = new MemoryObjectStore(InstantSource.system());
-    Transfers.awaitResult(memory.putObject(file.getPath(), content));
-    return Transfers.awaitResult(
-        new TableReader(definition, memory, new FileStores(Map.of())).openFile(file, columns));
+    return EncodedRows.openRows(
+        definition, listStoredColumns(definition.getSchema().getFields()), rowCount, content);
   }
 
   /**

@@ -6,6 +6,7 @@ import io.tablelog.client.GroupedBatch;
 import io.tablelog.client.SequencerClient;
 import io.tablelog.client.Table;
 import io.tablelog.jobs.JobResult;
+import io.tablelog.protocol.BatchRequest;
 import io.tablelog.protocol.Wire;
 import java.util.Map;
 import java.util.Optional;
@@ -40,10 +41,11 @@ final class ChangeBatchRouter {
       Table table, ChangeBatch changes, GroupedBatch member) {
     if (changes.getChangeCount() > MAX_SERVED_CHANGE_COUNT
         || changes.getByteCount() > Wire.MAX_BATCH_VALUE_BYTE_COUNT
-        || !SequencerClient.mayHaveSequencer(table)) {
+        || !SequencerClient.mayAcceptBatch(table, BatchRequest.Kind.CHANGES)) {
       return completedFuture(Optional.empty());
     }
-    return SequencerClient.submitChanges(table, member, changes.toBytes(), changes.getByteCount())
+    return SequencerClient.submitBatch(
+            table, BatchRequest.Kind.CHANGES, member, changes.toBytes(), changes.getByteCount())
         .thenApply(result -> result.map(BatchResults::decodeResult));
   }
 }

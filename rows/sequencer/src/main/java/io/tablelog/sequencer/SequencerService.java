@@ -53,6 +53,11 @@ public final class SequencerService {
           .asMap();
   private final Map<CallKey, CompletableFuture<BatchResponse>> pendingCalls =
       new ConcurrentHashMap<>();
+  private final Map<Table, AppendCombiner> combiners =
+      CacheBuilder.newBuilder()
+          .expireAfterAccess(TABLE_IDLE_TIMEOUT)
+          .<Table, AppendCombiner>build()
+          .asMap();
   private final Set<TableKey> warmingTables = ConcurrentHashMap.newKeySet();
   private final RateLimiter logLimiter = RateLimiter.create(1);
 
@@ -67,9 +72,7 @@ public final class SequencerService {
     TableKey tableKey = new TableKey(request.getTable(), request.getIncarnation());
     if (request.getKind() == BatchRequest.Kind.WARM_UP) {
       return warmUpTable(tableKey, request)
-          .handle(
-              (unused, failure) ->
-                  BatchResponse.newBuilder().setDeclined("A warm-up is not committed").build());
+          .handle((unused, failure) -> declineBatch("A warm-up is not committed"));
     }
     CallKey key = new CallKey(tableKey, request.getMember());
     CompletableFuture<BatchResponse> outcome =
@@ -83,17 +86,33 @@ public final class SequencerService {
   }
 
   private CompletableFuture<BatchResponse> commitBatch(Table table, BatchRequest request) {
-    if (request.getKind() != BatchRequest.Kind.CHANGES) {
-      return completedFuture(
-          BatchResponse.newBuilder().setDeclined("The kind of batch is unknown").build());
-    }
     GroupedBatch member = GroupedBatch.fromProto(request.getMember());
-    return (request.hasContentKey()
-            ? commitUploadedChanges(table, request, member)
-            : commitChanges(table, request, member, request.getContent().toByteArray()))
-        .thenApply(
-            result ->
-                BatchResponse.newBuilder().setResult(BatchResults.encodeResult(result)).build());
+    return switch (request.getKind()) {
+      case CHANGES ->
+          (request.hasContentKey()
+                  ? commitUploadedChanges(table, request, member)
+                  : commitChanges(table, request, member, request.getContent().toByteArray()))
+              .thenApply(SequencerService::reportResult);
+      case APPEND ->
+          combiners
+              .computeIfAbsent(table, AppendCombiner::new)
+              .submitAppend(
+                  AppendedRows.fromBytes(request.getContent(), request.getValueByteCount()), member)
+              .thenApply(
+                  result ->
+                      result
+                          .map(SequencerService::reportResult)
+                          .orElseGet(() -> declineBatch("The table has another definition")));
+      case WARM_UP, UNRECOGNIZED -> completedFuture(declineBatch("The kind of batch is unknown"));
+    };
+  }
+
+  private static BatchResponse reportResult(JobResult result) {
+    return BatchResponse.newBuilder().setResult(BatchResults.encodeResult(result)).build();
+  }
+
+  private static BatchResponse declineBatch(String reason) {
+    return BatchResponse.newBuilder().setDeclined(reason).build();
   }
 
   /** The input of a committed batch may have been deleted, so the lookup comes first. */

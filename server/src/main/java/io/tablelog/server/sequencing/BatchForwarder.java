@@ -91,9 +91,13 @@ public final class BatchForwarder {
     }
     CompletableFuture<BatchConnection> connection = sequencer.get().connectSequencer();
     BatchConnection running = connection.exceptionally(failure -> null).getNow(null);
+    if (request.getKind() == BatchRequest.Kind.APPEND && running == null) {
+      return completedFuture(
+          BatchResponse.newBuilder().setDeclined("The sequencer is starting").build());
+    }
     if (request.getKind() == BatchRequest.Kind.WARM_UP
         || !meetsRequirement(sequencer.get(), running, request.getRequirement())) {
-      if (running != null) {
+      if (running != null && request.getKind() != BatchRequest.Kind.APPEND) {
         var unused =
             running.submitBatch(
                 request.toBuilder().setKind(BatchRequest.Kind.WARM_UP).build(), FORWARD_TIMEOUT);

@@ -56,7 +56,7 @@ record Archive(Path directory) {
         batch.path("writer_id").asText(""),
         batch.path("batch").asLong(),
         Instant.parse(entry.required("timestamp").asText()).toEpochMilli(),
-        batch.at("/added/row_count").asLong(),
+        batch.path("appended_row_count").asLong(batch.at("/added/row_count").asLong()),
         batch.at("/added/file_count").asLong() - batch.at("/removed/file_count").asLong());
   }
 

@@ -161,8 +161,14 @@ public final class EngineBench implements Callable<Integer> {
     checkArgument(
         load.upserterCount > 0
             || Collections.disjoint(
-                load.faults, List.of(Fault.KILL_UPSERTER, Fault.PAUSE_UPSERTER)),
-        "A fault of an upsert process needs --upserters");
+                load.faults,
+                List.of(
+                    Fault.KILL_UPSERTER,
+                    Fault.PAUSE_UPSERTER,
+                    Fault.KILL_SEQUENCER,
+                    Fault.PAUSE_SEQUENCER,
+                    Fault.SLOW_SEQUENCER)),
+        "A fault of an upsert process or a sequencer needs --upserters");
   }
 
   private boolean runOnCluster(

@@ -10,7 +10,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -23,6 +26,8 @@ record FaultInjector(
     Settings settings,
     Instant start) {
   private static final Duration OUTAGE_TIME = Duration.ofSeconds(5);
+  private static final long SLOW_PAUSE_MS = 450;
+  private static final long SLOW_RUN_MS = 50;
 
   /** The time after an outage that counts toward it, and precedes the next one. */
   static final Duration RECOVERY_TIME = Duration.ofSeconds(5);
@@ -54,6 +59,8 @@ record FaultInjector(
     return switch (fault) {
       case KILL_SERVER, PAUSE_SERVER ->
           serverNames.stream().map(name -> new Targets(List.of(name), List.of())).toList();
+      case KILL_SEQUENCER, PAUSE_SEQUENCER, SLOW_SEQUENCER ->
+          List.of(new Targets(List.of(), List.of()));
       case KILL_UPSERTER, PAUSE_UPSERTER ->
           List.of(new Targets(List.of(), workers.get(Role.UPSERTER).subList(0, 1)));
       case KILL_THIRD, PAUSE_THIRD -> {
@@ -71,28 +78,37 @@ record FaultInjector(
 
   private Outage pauseTargets(Fault fault, Targets targets)
       throws IOException, InterruptedException {
-    List<ProcessHandle> processes = listProcesses(targets);
+    List<ProcessHandle> processes = listProcesses(fault, targets);
     long startOffsetMs = getOffsetMs();
-    for (ProcessHandle process : processes) {
-      WorkerProcess.sendSignal(process, "STOP");
-    }
-    Thread.sleep(OUTAGE_TIME.toMillis());
-    for (ProcessHandle process : processes) {
-      WorkerProcess.sendSignal(process, "CONT");
+    boolean isSlow = fault == Fault.SLOW_SEQUENCER;
+    while (getOffsetMs() - startOffsetMs < OUTAGE_TIME.toMillis()) {
+      for (ProcessHandle process : processes) {
+        WorkerProcess.sendSignal(process, "STOP");
+      }
+      Thread.sleep(isSlow ? SLOW_PAUSE_MS : OUTAGE_TIME.toMillis());
+      for (ProcessHandle process : processes) {
+        WorkerProcess.sendSignal(process, "CONT");
+      }
+      Thread.sleep(isSlow ? SLOW_RUN_MS : 0);
     }
     return recordOutage(fault, targets, startOffsetMs, getOffsetMs());
   }
 
   private Outage killTargets(Fault fault, Targets targets)
       throws IOException, InterruptedException {
-    List<ProcessHandle> processes = listProcesses(targets);
+    List<ProcessHandle> processes = listProcesses(fault, targets);
     processorMeter.updateTimes();
     long startOffsetMs = getOffsetMs();
     processes.forEach(ProcessHandle::destroyForcibly);
     if (fault != Fault.RESTART_SERVERS) {
       Thread.sleep(OUTAGE_TIME.toMillis());
     }
-    Outage outage = recordOutage(fault, targets, startOffsetMs, restartTargets(targets));
+    Outage outage =
+        recordOutage(
+            fault,
+            targets,
+            startOffsetMs,
+            fault.affectsSequencer() ? getOffsetMs() : restartTargets(targets));
     processorMeter.addProcesses(cluster, workers);
     return outage;
   }
@@ -130,8 +146,11 @@ record FaultInjector(
     return new Outage(fault, startOffsetMs, firstReadyOffsetMs, endOffsetMs);
   }
 
-  private List<ProcessHandle> listProcesses(Targets targets)
+  private List<ProcessHandle> listProcesses(Fault fault, Targets targets)
       throws IOException, InterruptedException {
+    if (fault.affectsSequencer()) {
+      return List.of(findBusiestSequencer());
+    }
     List<ProcessHandle> processes = new ArrayList<>();
     for (Node server : cluster.listNodes(Role.SERVER)) {
       if (targets.serverNames().contains(server.name())) {
@@ -141,6 +160,27 @@ record FaultInjector(
     }
     targets.workers().forEach(worker -> processes.add(worker.getHandle()));
     return processes;
+  }
+
+  private ProcessHandle findBusiestSequencer() throws IOException, InterruptedException {
+    Map<ProcessHandle, Duration> initialTimes = new HashMap<>();
+    for (Node server : cluster.listNodes(Role.SERVER)) {
+      server.findProcess().stream()
+          .flatMap(ProcessorMeter::streamSequencers)
+          .forEach(process -> initialTimes.put(process, readProcessorTime(process)));
+    }
+    Thread.sleep(1000);
+    return initialTimes.keySet().stream()
+        .max(
+            Comparator.comparing(
+                process ->
+                    readProcessorTime(process)
+                        .minus(initialTimes.getOrDefault(process, Duration.ZERO))))
+        .orElseThrow(() -> new IOException("No server has started a sequencer"));
+  }
+
+  private static Duration readProcessorTime(ProcessHandle process) {
+    return process.info().totalCpuDuration().orElse(Duration.ZERO);
   }
 
   private long getOffsetMs() {

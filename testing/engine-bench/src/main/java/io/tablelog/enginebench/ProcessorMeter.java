@@ -1,6 +1,7 @@
 package io.tablelog.enginebench;
 
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import io.tablelog.enginebench.ClusterDescription.Node;
 import io.tablelog.enginebench.worker.WorkerProcess;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sums the processor time of this machine's processes by role. Thread-safe. */
@@ -37,6 +39,11 @@ final class ProcessorMeter {
 
   /** Reads the times of the running processes. A process that has exited keeps its last time. */
   synchronized void updateTimes() {
+    // Servers start their sequencers on demand.
+    Maps.filterValues(roles, Role.SERVER::equals).keySet().stream()
+        .flatMap(ProcessorMeter::streamSequencers)
+        .toList()
+        .forEach(process -> roles.put(process, Role.SEQUENCER));
     for (ProcessHandle process : roles.keySet()) {
       process.info().totalCpuDuration().ifPresent(time -> times.put(process, time));
     }
@@ -51,5 +58,15 @@ final class ProcessorMeter {
           seconds.merge(role.getLabel(), timeMs / 1000.0, Double::sum);
         });
     return seconds;
+  }
+
+  /**
+   * The operating system truncates a long command line, so this looks for an option near its start.
+   */
+  static Stream<ProcessHandle> streamSequencers(ProcessHandle server) {
+    return server
+        .children()
+        .filter(
+            child -> child.info().commandLine().orElse("").contains("-Dtablelog.role=sequencer"));
   }
 }

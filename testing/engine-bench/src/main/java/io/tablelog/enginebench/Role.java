@@ -6,6 +6,7 @@ import java.util.Locale;
 enum Role {
   STORAGE,
   SERVER,
+  SEQUENCER,
   WRITER,
   UPSERTER,
   SPARK,

@@ -1,6 +1,9 @@
 package io.tablelog.data.job;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.tablelog.client.BatchId;
+import io.tablelog.client.CommitOutcomeUnknownException;
 import io.tablelog.client.Committed;
 import io.tablelog.client.FileAllocator;
 import io.tablelog.client.Table;
@@ -19,8 +22,10 @@ import io.tablelog.data.input.WriteLimits;
 import io.tablelog.data.staging.InputRows;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.TableJob;
+import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.TableWriter;
+import io.tablelog.sequencer.SmallAppends;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +55,7 @@ public final class AppendJob extends TableJob {
   @Override
   protected JobResult runAttempt(@Nullable BatchId batch) {
     if (SourceInputs.isSmallCollection(source)) {
-      return writeDuringHeadRead(batch);
+      return tryCombine(batch).orElseGet(() -> writeDuringHeadRead(batch));
     }
     // TableJob has just read the head to look up a batch, so the definition is current.
     TableDefinition definition =
@@ -59,6 +64,47 @@ public final class AppendJob extends TableJob {
       return commitFiles(
           write, definition, writeSource(definition, write.getFileAllocator()), batch);
     }
+  }
+
+  /** Returns empty if the job must write its own files, which also reports any invalid row. */
+  private Optional<JobResult> tryCombine(@Nullable BatchId batch) {
+    TableDefinition assumed = table.getDefinition();
+    if (!SmallAppends.mayCombine(table, assumed)) {
+      return Optional.empty();
+    }
+    try {
+      RowBatch rows = readSmallInput(assumed);
+      database.getProgress().reportProgress("Sending rows", 0, rows.getRowCount());
+      Optional<JobResult> result = SmallAppends.tryCommit(table, assumed, rows, batch);
+      if (result.isPresent() && !result.get().duplicate()) {
+        SourceInputs.bindPositions(source, assumed.getSchema());
+      }
+      return result;
+    } catch (CommitOutcomeUnknownException unknown) {
+      SourceInputs.bindPositions(source, assumed.getSchema());
+      throw unknown;
+    } catch (IllegalArgumentException invalidOrLarge) {
+      return Optional.empty();
+    }
+  }
+
+  private RowBatch readSmallInput(TableDefinition definition) {
+    WriteLimits.checkFieldCount(definition.getSchema());
+    RowBatch rows = new RowBatch(definition.getSchema().getFields());
+    for (Input input : SourceInputs.previewInputs(source, definition.getSchema())) {
+      var unused =
+          ((Input.Rows) input)
+              .readRows(
+                  1,
+                  /* allowsOmissions= */ false,
+                  row -> {
+                    rows.appendRow(row);
+                    checkArgument(
+                        rows.getByteCount() <= SmallAppends.MAX_BYTE_COUNT,
+                        "The input is too large to combine");
+                  });
+    }
+    return rows;
   }
 
   /**

@@ -1,0 +1,206 @@
+package io.tablelog.sequencer;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.tablelog.client.Append;
+import io.tablelog.client.BatchGroups;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.Committed;
+import io.tablelog.client.DefinitionCheck;
+import io.tablelog.client.FileAllocator;
+import io.tablelog.client.GroupRefusedException;
+import io.tablelog.client.GroupedBatch;
+import io.tablelog.client.Table;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.runtime.SystemScheduler;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.jobs.JobResult;
+import io.tablelog.parquet.store.Transfers;
+import io.tablelog.parquet.write.TableWriter;
+import io.tablelog.parquet.write.WriterOptions;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/**
+ * Commits the small appends of one table in groups, with one file for each partition and group. It
+ * reads no rows, so it neither conflicts with change batches nor waits for their index.
+ * Thread-safe.
+ */
+final class AppendCombiner {
+  /**
+   * The shortest time between the starts of two groups. An append to an idle table does not wait.
+   * journal/served-sequencer.md has the measurements.
+   */
+  private static final Duration GROUP_INTERVAL = Duration.ofMillis(150);
+
+  private static final int MAX_RUNNING_GROUP_COUNT = 8;
+  private static final int MAX_MEMBER_BYTE_COUNT = GroupedBatch.MAX_GROUP_BYTE_COUNT / 2;
+  private static final long MAX_VALUE_BYTE_COUNT = 64 << 20;
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("tablelog-combiner-%d").build());
+
+  private record WaitingAppend(
+      AppendedRows content, GroupedBatch member, CompletableFuture<Optional<JobResult>> outcome) {}
+
+  private final Table table;
+  private final Scheduler scheduler = SystemScheduler.getInstance();
+  private final Deque<WaitingAppend> queue = new ArrayDeque<>();
+  private boolean isWithinInterval;
+  private int runningGroupCount;
+
+  AppendCombiner(Table table) {
+    this.table = table;
+  }
+
+  /** Yields empty if the append was not committed because the table has another definition. */
+  CompletableFuture<Optional<JobResult>> submitAppend(AppendedRows content, GroupedBatch member) {
+    // The log would find a duplicate too, but the whole group would then be written again.
+    return BatchGroups.findKnownDuplicate(table, member)
+        .thenCompose(
+            original ->
+                original.isPresent()
+                    ? completedFuture(describeDuplicate(original.get()))
+                    : enqueueAppend(content, member));
+  }
+
+  private synchronized CompletableFuture<Optional<JobResult>> enqueueAppend(
+      AppendedRows content, GroupedBatch member) {
+    WaitingAppend append =
+        new WaitingAppend(
+            content,
+            member.withAppendedRowCount(content.rows().getRowCount()),
+            new CompletableFuture<>());
+    queue.add(append);
+    startGroupIfDue();
+    return append.outcome();
+  }
+
+  private synchronized void startGroupIfDue() {
+    if (queue.isEmpty() || isWithinInterval || runningGroupCount == MAX_RUNNING_GROUP_COUNT) {
+      return;
+    }
+    List<WaitingAppend> group = new ArrayList<>();
+    long memberByteCount = 0;
+    long valueByteCount = 0;
+    while (!queue.isEmpty()
+        && memberByteCount < MAX_MEMBER_BYTE_COUNT
+        && valueByteCount < MAX_VALUE_BYTE_COUNT) {
+      WaitingAppend append = queue.remove();
+      memberByteCount += append.member().getByteCount();
+      valueByteCount += append.content().rows().getByteCount();
+      group.add(append);
+    }
+    runningGroupCount++;
+    THREADS.execute(() -> runGroup(group));
+    if (queue.isEmpty()) {
+      isWithinInterval = true;
+      scheduler.scheduleTask(GROUP_INTERVAL, this::endInterval);
+    } else {
+      startGroupIfDue();
+    }
+  }
+
+  private synchronized void endInterval() {
+    isWithinInterval = false;
+    startGroupIfDue();
+  }
+
+  private void runGroup(List<WaitingAppend> group) {
+    try {
+      commitGroup(group);
+    } finally {
+      synchronized (this) {
+        runningGroupCount--;
+        startGroupIfDue();
+      }
+    }
+  }
+
+  /** Gives every append its outcome. Bisection finds one that has an invalid partition value. */
+  private void commitGroup(List<WaitingAppend> group) {
+    try {
+      for (var appends = listUndecided(group);
+          !appends.isEmpty();
+          appends = listUndecided(appends)) {
+        runAttempt(appends);
+      }
+    } catch (RuntimeException | Error failure) {
+      if (failure instanceof IllegalArgumentException && group.size() > 1) {
+        Lists.partition(group, (group.size() + 1) / 2).forEach(this::commitGroup);
+      } else {
+        group.forEach(append -> append.outcome().completeExceptionally(failure));
+      }
+    }
+  }
+
+  /** Decides at least one append, or throws. */
+  private void runAttempt(List<WaitingAppend> appends) {
+    TableDefinition known = table.getDefinition();
+    TableDefinition definition =
+        appends.stream().allMatch(append -> append.content().definition().equals(known))
+            ? known
+            : table.getSnapshot().getDefinition();
+    appends.stream()
+        .filter(append -> !append.content().definition().equals(definition))
+        .forEach(append -> append.outcome().complete(Optional.empty()));
+    List<WaitingAppend> members = listUndecided(appends);
+    if (members.isEmpty()) {
+      return;
+    }
+    try (Append write = table.beginAppend()) {
+      List<DataFile> files = writeFiles(definition, members, write.getFileAllocator());
+      write.addFiles(files);
+      write.setDefinitionCheck(DefinitionCheck.requireDefinition(definition));
+      Committed committed =
+          Transfers.awaitResult(
+              BatchGroups.commitAppend(write, Lists.transform(members, WaitingAppend::member)));
+      Optional<JobResult> result =
+          Optional.of(JobResult.createResult(committed, files, List.of(), 1));
+      members.forEach(member -> member.outcome().complete(result));
+    } catch (GroupRefusedException refusal) {
+      refusal
+          .getDuplicates()
+          .forEach(
+              (index, original) ->
+                  members.get(index).outcome().complete(describeDuplicate(original)));
+      refusal
+          .getFailures()
+          .forEach((index, failure) -> members.get(index).outcome().completeExceptionally(failure));
+    } catch (CommitConflictException changedDefinition) {
+      members.forEach(member -> member.outcome().complete(Optional.empty()));
+    }
+  }
+
+  private List<DataFile> writeFiles(
+      TableDefinition definition, List<WaitingAppend> members, FileAllocator allocator) {
+    try (TableWriter writer =
+        new TableWriter(
+            definition, table.getObjectStore(), allocator::allocatePath, WriterOptions.DEFAULT)) {
+      writer.shareMemoryLimit();
+      for (WaitingAppend member : members) {
+        writer.writeBatch(member.content().rows());
+        NewRowWriter.checkPartitionCount(writer);
+      }
+      return writer.finishFiles();
+    }
+  }
+
+  private static Optional<JobResult> describeDuplicate(Committed original) {
+    return Optional.of(JobResult.createResult(original, List.of(), List.of(), 0));
+  }
+
+  private static List<WaitingAppend> listUndecided(List<WaitingAppend> appends) {
+    return appends.stream().filter(append -> !append.outcome().isDone()).toList();
+  }
+}
