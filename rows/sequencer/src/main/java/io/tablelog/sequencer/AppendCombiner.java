@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.tablelog.client.Append;
 import io.tablelog.client.BatchGroups;
+import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Committed;
 import io.tablelog.client.DefinitionCheck;
@@ -25,8 +26,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -51,7 +53,7 @@ final class AppendCombiner {
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("tablelog-combiner-%d").build());
 
   private record WaitingAppend(
-      AppendedRows content, GroupedBatch member, CompletableFuture<Optional<JobResult>> outcome) {}
+      AppendedRows content, GroupedBatch member, CompletableFuture<JobResult> outcome) {}
 
   private final Table table;
   private final Scheduler scheduler = SystemScheduler.getInstance();
@@ -63,8 +65,8 @@ final class AppendCombiner {
     this.table = table;
   }
 
-  /** Yields empty if the append was not committed because the table has another definition. */
-  CompletableFuture<Optional<JobResult>> submitAppend(AppendedRows content, GroupedBatch member) {
+  /** The future fails with {@link IllegalArgumentException} if the table has another definition. */
+  CompletableFuture<JobResult> submitAppend(AppendedRows content, GroupedBatch member) {
     // The log would find a duplicate too, but the whole group would then be written again.
     return BatchGroups.findKnownDuplicate(table, member)
         .thenCompose(
@@ -74,7 +76,7 @@ final class AppendCombiner {
                     : enqueueAppend(content, member));
   }
 
-  private synchronized CompletableFuture<Optional<JobResult>> enqueueAppend(
+  private synchronized CompletableFuture<JobResult> enqueueAppend(
       AppendedRows content, GroupedBatch member) {
     WaitingAppend append =
         new WaitingAppend(
@@ -153,8 +155,13 @@ final class AppendCombiner {
             : table.getSnapshot().getDefinition();
     appends.stream()
         .filter(append -> !append.content().definition().equals(definition))
-        .forEach(append -> append.outcome().complete(Optional.empty()));
-    List<WaitingAppend> members = listUndecided(appends);
+        .forEach(AppendCombiner::rejectDefinition);
+    // A rerun waits for the next attempt, in which it is a duplicate.
+    Set<BatchId> ids = new HashSet<>();
+    List<WaitingAppend> members =
+        listUndecided(appends).stream()
+            .filter(append -> ids.add(append.member().getBatch().withSourceId("")))
+            .toList();
     if (members.isEmpty()) {
       return;
     }
@@ -165,8 +172,7 @@ final class AppendCombiner {
       Committed committed =
           Transfers.awaitResult(
               BatchGroups.commitAppend(write, Lists.transform(members, WaitingAppend::member)));
-      Optional<JobResult> result =
-          Optional.of(JobResult.createResult(committed, files, List.of(), 1));
+      JobResult result = JobResult.createResult(committed, files, List.of(), 1);
       members.forEach(member -> member.outcome().complete(result));
     } catch (GroupRefusedException refusal) {
       refusal
@@ -178,7 +184,7 @@ final class AppendCombiner {
           .getFailures()
           .forEach((index, failure) -> members.get(index).outcome().completeExceptionally(failure));
     } catch (CommitConflictException changedDefinition) {
-      members.forEach(member -> member.outcome().complete(Optional.empty()));
+      members.forEach(AppendCombiner::rejectDefinition);
     }
   }
 
@@ -196,8 +202,16 @@ final class AppendCombiner {
     }
   }
 
-  private static Optional<JobResult> describeDuplicate(Committed original) {
-    return Optional.of(JobResult.createResult(original, List.of(), List.of(), 0));
+  private static void rejectDefinition(WaitingAppend append) {
+    append
+        .outcome()
+        .completeExceptionally(
+            new IllegalArgumentException(
+                "The rows were encoded for another definition of the table"));
+  }
+
+  private static JobResult describeDuplicate(Committed original) {
+    return JobResult.createResult(original, List.of(), List.of(), 0);
   }
 
   private static List<WaitingAppend> listUndecided(List<WaitingAppend> appends) {

@@ -98,11 +98,7 @@ public final class SequencerService {
               .computeIfAbsent(table, AppendCombiner::new)
               .submitAppend(
                   AppendedRows.fromBytes(request.getContent(), request.getValueByteCount()), member)
-              .thenApply(
-                  result ->
-                      result
-                          .map(SequencerService::reportResult)
-                          .orElseGet(() -> declineBatch("The table has another definition")));
+              .thenApply(SequencerService::reportResult);
       case WARM_UP, UNRECOGNIZED -> completedFuture(declineBatch("The kind of batch is unknown"));
     };
   }

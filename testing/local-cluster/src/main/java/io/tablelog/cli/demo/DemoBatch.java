@@ -29,7 +29,8 @@ record DemoBatch(int writerIndex, int batchNumber) {
     BACKFILL(1),
     STREAM(StreamWriter.BATCH_COUNT),
     MERGE(3),
-    DELETE(4);
+    DELETE(4),
+    UPSERT(StreamWriter.BATCH_COUNT);
 
     private final int batchCount;
 
@@ -46,7 +47,10 @@ record DemoBatch(int writerIndex, int batchNumber) {
           Kind.STREAM,
           Kind.MERGE,
           Kind.MERGE,
-          Kind.DELETE);
+          Kind.DELETE,
+          Kind.UPSERT,
+          Kind.UPSERT,
+          Kind.UPSERT);
 
   /** The stream that has no fault, and whose ids the merges and deletes also change. */
   static final int HEALTHY_STREAM = 3;
@@ -54,6 +58,7 @@ record DemoBatch(int writerIndex, int batchNumber) {
   private static final int MERGED_ID_STRIDE = 20;
 
   private static final int BACKFILL_GROUP_COUNT = 50;
+  private static final long UPSERTED_GROUP = 999;
   private static final long GROUPS_PER_WRITER = 1000;
   private static final List<String> TAGS = List.of("garden", "kitchen", "sports", "toys");
   private static final Instant FIRST_SEEN = Instant.parse("2025-01-01T00:00:00Z");
@@ -63,12 +68,14 @@ record DemoBatch(int writerIndex, int batchNumber) {
 
   static final TableDefinition DEFINITION =
       TableDefinition.parseText(
-          "id bigint not null, tag string, seen timestamp, score int"
-              + IntStream.range(0, ATTRIBUTE_COUNT)
-                  .mapToObj(
-                      index -> ", attribute_" + index + (index % 2 == 0 ? " bigint" : " string"))
-                  .collect(Collectors.joining()),
-          "tag");
+              "id bigint not null, tag string, seen timestamp, score int"
+                  + IntStream.range(0, ATTRIBUTE_COUNT)
+                      .mapToObj(
+                          index ->
+                              ", attribute_" + index + (index % 2 == 0 ? " bigint" : " string"))
+                      .collect(Collectors.joining()),
+              "tag")
+          .withPrimaryKey(List.of("id"), "score");
 
   static List<DemoBatch> listBatches(int writerIndex) {
     return IntStream.rangeClosed(1, WRITER_KINDS.get(writerIndex).batchCount)
@@ -96,7 +103,7 @@ record DemoBatch(int writerIndex, int batchNumber) {
     return Math.toIntExact(getOwnGroup());
   }
 
-  /** Returns the batch of the healthy stream after which this merge or delete starts. */
+  /** Returns the batch of the healthy stream after which this merge, delete or upsert starts. */
   DemoBatch getTrigger() {
     int triggerInterval = Kind.STREAM.batchCount / getKind().batchCount;
     return new DemoBatch(HEALTHY_STREAM, (batchNumber - 1) * triggerInterval + 1);
@@ -105,7 +112,8 @@ record DemoBatch(int writerIndex, int batchNumber) {
   /**
    * A stream appends its own group. A merge upserts a sample of the backfill's and the healthy
    * stream's ids, including those that are not appended yet. A delete removes one id of that
-   * sample.
+   * sample. All upsert streams change the same ids, which no other job has. The highest score wins,
+   * so the order of their batches within a version does not matter.
    */
   List<Long> listIds() {
     LongStream backfilledGroups = LongStream.range(0, BACKFILL_GROUP_COUNT);
@@ -119,6 +127,8 @@ record DemoBatch(int writerIndex, int batchNumber) {
               LongStream.concat(backfilledGroups, streamedGroups)
                   .flatMap(DemoBatch::streamIds)
                   .filter(id -> id % MERGED_ID_STRIDE == 0);
+          case UPSERT ->
+              streamIds(UPSERTED_GROUP).filter(id -> id % (writerIndex + batchNumber) < 2);
           case DELETE -> streamIds(getTrigger().getOwnGroup()).limit(1);
         };
     return ids.boxed().toList();

@@ -34,6 +34,7 @@ final class DemoScenario implements AutoCloseable {
   private static final int PAUSE_BATCH = 8;
   private static final int SERVER_KILL_BATCH = 13;
   private static final int STORAGE_KILL_BATCH = 19;
+  private static final int BATCHES_PER_UPSERT_RERUN = 12;
   private static final int DASHBOARD_COUNT = 2;
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration DASHBOARD_INTERVAL = Duration.ofMillis(300);
@@ -76,7 +77,7 @@ final class DemoScenario implements AutoCloseable {
               + formatCount(result.added().rowCount(), "row"));
     }
     eventLog.accept(
-        "Starting 3 stream processes, 2 merge jobs, a delete job, 2 dashboards, compaction and cleanup");
+        "Starting 3 stream processes, 3 upsert streams, 2 merge jobs, a delete job, 2 dashboards, compaction and cleanup");
     IntStream.range(1, DemoBatch.WRITER_KINDS.size()).forEach(this::startWriter);
     startTask(this::killNodes);
     for (int index = 0; index < DASHBOARD_COUNT; index++) {
@@ -122,7 +123,7 @@ final class DemoScenario implements AutoCloseable {
     original.waitForBreakpoint();
     original.killProcess();
     eventLog.accept(
-        "FAULT  Killed stream-1 after it uploaded batch "
+        "FAULT  Killed stream-1 just before it commits batch "
             + KILL_BATCH
             + "; rerunning it from batch 1");
     WriterProcess rerun = startStream(KILLED_STREAM, 0);
@@ -159,6 +160,10 @@ final class DemoScenario implements AutoCloseable {
       for (DemoBatch batch : DemoBatch.listBatches(writerIndex)) {
         waitForHealthyStream(batch.getTrigger().batchNumber());
         long version = jobs.runStatement(batch).version();
+        if (batch.getKind() == DemoBatch.Kind.UPSERT
+            && batch.batchNumber() % BATCHES_PER_UPSERT_RERUN != 0) {
+          continue;
+        }
         eventLog.accept(
             "%s committed batch %d as version %d; its blind rerun got version %d"
                 .formatted(

@@ -21,6 +21,9 @@ final class SerialTable {
           int rowCount = Math.max(1, scoresById.get(id).size());
           scoresById.replaceValues(id, Collections.nCopies(rowCount, batch.getScore()));
         }
+        case UPSERT ->
+            scoresById.put(
+                id, scoresById.removeAll(id).stream().reduce(batch.getScore(), Math::max));
         case DELETE -> scoresById.removeAll(id);
       }
     }

@@ -27,8 +27,8 @@ public final class StreamWriter {
   private StreamWriter() {}
 
   /**
-   * Takes the stream's index and a breakpoint batch, or 0. At the breakpoint, the batch's files are
-   * uploaded but not committed, and the job waits until its stdin is closed.
+   * Takes the stream's index and a breakpoint batch, or 0. At the breakpoint, the batch is ready to
+   * be committed, and the job waits until its stdin is closed.
    */
   public static void main(String[] arguments) throws InterruptedException {
     new StreamWriter().writeBatches(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]));
@@ -75,7 +75,9 @@ public final class StreamWriter {
   }
 
   private void handleProgress(String phase, long completedCount, long totalCount) {
-    if (breakpointEnabled && phase.startsWith("Uploading") && completedCount == totalCount) {
+    if (breakpointEnabled
+        && (phase.startsWith("Sending")
+            || (phase.startsWith("Uploading") && completedCount == totalCount))) {
       breakpointEnabled = false;
       System.out.println(BREAKPOINT_EVENT);
       try {

@@ -49,12 +49,15 @@ final class TableJobs implements AutoCloseable {
     return commitJob(engine.appendRows(table, backfill.createSource()), backfill);
   }
 
-  /** Commits a batch of a merge or delete job. */
+  /** Commits a batch of a merge, delete or upsert job. */
   JobResult runStatement(DemoBatch batch) {
     return commitJob(
-        batch.getKind() == DemoBatch.Kind.DELETE
-            ? engine.deleteRows(loadTable(), "id = " + Iterables.getOnlyElement(batch.listIds()))
-            : engine.mergeRows(loadTable(), batch.createSource(), List.of("id")),
+        switch (batch.getKind()) {
+          case DELETE ->
+              engine.deleteRows(loadTable(), "id = " + Iterables.getOnlyElement(batch.listIds()));
+          case UPSERT -> engine.upsertRows(loadTable(), batch.createSource());
+          default -> engine.mergeRows(loadTable(), batch.createSource(), List.of("id"));
+        },
         batch);
   }
 

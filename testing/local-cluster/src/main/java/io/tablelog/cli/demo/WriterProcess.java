@@ -47,7 +47,7 @@ final class WriterProcess {
     this.events = process.inputReader(UTF_8);
   }
 
-  /** Reads events until the job has uploaded the files of its breakpoint batch. */
+  /** Reads events until the job is about to commit its breakpoint batch. */
   void waitForBreakpoint() throws IOException {
     for (String line = readEvent();
         !line.equals(StreamWriter.BREAKPOINT_EVENT);
