@@ -97,7 +97,7 @@ class CombinedAppendTest extends SequencingFixture {
             .createTable(TABLE, KEYED_DEFINITION);
     CompletableFuture<Optional<JobResult>> append =
         nodes.get(0).stallAtUpload(() -> appendRow(table, 1));
-    long leaseId = table.getLeases().stream().mapToLong(LeaseInfo::id).min().orElseThrow();
+    assertThat(table.getLeases()).extracting(LeaseInfo::owner).contains("writer");
 
     nodes.get(0).sequencerProxy.pauseTraffic();
 

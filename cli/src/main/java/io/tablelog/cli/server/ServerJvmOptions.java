@@ -48,7 +48,11 @@ public final class ServerJvmOptions {
     userOptions.addAll(List.of(arguments));
     List<String> options =
         isDedicated(userOptions)
-            ? chooseOptions(subtractWorkerMemory(getMemoryMib(), userOptions), true, userOptions)
+            ? chooseOptions(
+                subtractWorkerMemory(getMemoryMib(), userOptions)
+                    - computeSequencerMemory(getMemoryMib(), userOptions),
+                true,
+                userOptions)
             : chooseSharedOptions(1, userOptions);
     System.out.println(String.join(" ", options));
   }
@@ -62,6 +66,12 @@ public final class ServerJvmOptions {
     return serverArguments.contains("--no-maintenance")
         ? memoryMib
         : memoryMib - WorkerCommandLine.computeHeapMib(memoryMib);
+  }
+
+  private static long computeSequencerMemory(long memoryMib, List<String> serverArguments) {
+    return serverArguments.stream().anyMatch(argument -> argument.matches("--sequencer(=.*)?"))
+        ? 0
+        : WorkerCommandLine.computeSequencerHeapMib(memoryMib);
   }
 
   static boolean isDedicated(List<String> serverArguments) {

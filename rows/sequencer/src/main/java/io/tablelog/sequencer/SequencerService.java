@@ -206,8 +206,11 @@ public final class SequencerService {
       return completedFuture(null);
     }
     return loadTable(key)
-        .thenApplyAsync(
-            table -> decodeChanges(request, request.getContent().toByteArray()), executor)
+        .thenComposeAsync(
+            table ->
+                SharedSequencers.warmUp(
+                    table, environment, decodeChanges(request, request.getContent().toByteArray())),
+            executor)
         .whenComplete((unused, failure) -> warmingTables.remove(key));
   }
 
