@@ -148,6 +148,8 @@ class ForeignFileTest extends WarehouseTest {
           SELECT read_parquet.note FROM read_parquet([$file]) | [[null], [a]]
           SELECT f.text FROM parquet_scan($file) AS f(text) | [[null], [a]]
           FROM $file a JOIN $file b USING (file_row_number) | [[null, null], [a, a]]
+          SELECT filename, * FROM $file f(filename) | [[null, null], [a, a]]
+          SELECT note, path = $file FROM read_parquet($file, filename = 'path') | [[null, true], [a, true]]
           WITH c AS (FROM $file) FROM c | [[null], [a]]
           SELECT *, filename = $file, file_index FROM $file | [[null, true, 0], [a, true, 0]]
           SELECT f.*, r.*, f.file_row_number // 4096 FROM $file f, range(1) r | [[null, 0, 3], [a, 0, 0]]
@@ -157,6 +159,16 @@ class ForeignFileTest extends WarehouseTest {
 
     assertThat(queryRows(query.replace("$file", path) + " ORDER BY 1 NULLS FIRST LIMIT 2"))
         .hasToString(expectedRows);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"notes.parquet.gz", "notes.parquet.zst"})
+  void sortsOnlyNullsFirstInFileWithCompressionSuffix(String fileName) throws Exception {
+    Path fixture = copyFixture("sorted-pages");
+    String path = quoteText(Files.move(fixture, fixture.resolveSibling(fileName)).toString());
+
+    assertThat(queryRows("FROM " + path + " ORDER BY 1 NULLS FIRST LIMIT 2"))
+        .hasToString("[[null], [a]]");
   }
 
   /** Without filter pushdown, a comma join beside a subquery becomes a cross product. */

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A query's direct read of Parquet files. DuckDB 2.0.0 returns nulls for a page of strings that it
@@ -24,7 +26,8 @@ import java.util.regex.Pattern;
  * @param query the innermost query node around {@code reference}
  */
 record ParquetScan(ObjectNode reference, JsonNode query) {
-  private static final Pattern FILE_NAME = Pattern.compile("(?is).*\\.parquet(\\?.*)?");
+  private static final Pattern FILE_NAME =
+      Pattern.compile("(?is).*\\.parquet(\\.gz|\\.zst)?(\\?.*)?");
   private static final Pattern FIXED_WIDTH_TYPE =
       Pattern.compile("BOOLEAN|\\w*INT|U?INTEGER|FLOAT|DOUBLE|DECIMAL[(\\d,)]+|DATE|TIME[\\w ]*");
   private static final List<String> VIRTUAL_COLUMNS =
@@ -67,7 +70,11 @@ record ParquetScan(ObjectNode reference, JsonNode query) {
         });
     String alias = getAlias();
     for (String name : VIRTUAL_COLUMNS) {
-      if (isReferenced(name) && types.keySet().stream().noneMatch(name::equalsIgnoreCase)) {
+      if (isReferenced(name)
+          && Stream.concat(
+                  types.keySet().stream(),
+                  reference.path("column_name_alias").valueStream().map(JsonNode::asText))
+              .noneMatch(name::equalsIgnoreCase)) {
         columns.add(name);
         checkExclusion(!isReferenced(alias) || types.containsKey(alias), name);
         query.forEach(clause -> excludeFromStars(clause, alias, name));
@@ -104,7 +111,13 @@ record ParquetScan(ObjectNode reference, JsonNode query) {
   }
 
   private boolean isReferenced(String name) {
+    // The parser takes a reader's parameter, as in filename = 'path', for a column.
+    Set<JsonNode> parameters = Sets.newIdentityHashSet();
+    query.findParents("function").stream()
+        .filter(node -> ReadOnlyRules.findFileReader(node).isPresent())
+        .forEach(reader -> parameters.addAll(reader.findValues("column_names")));
     return query.findValues("column_names").stream()
+            .filter(names -> !parameters.contains(names))
             .anyMatch(names -> Ascii.equalsIgnoreCase(names.path(names.size() - 1).asText(), name))
         || query.findValues("using_columns").stream()
             .flatMap(JsonNode::valueStream)
