@@ -43,3 +43,8 @@ Failing a replay whose output differs was rejected, because `dropDuplicates` may
 `StateRecomputation` instead refuses by the plan: a committed micro-batch may compute its state again only from deterministic expressions and inputs that cannot have changed. An evaluation before the write shows in the operators' metrics.
 One after the write is stopped when the driver serializes its RDD, because a check in the next micro-batch would come after Spark's commit, and a restart would pass it. The tests are
 `StreamRecoveryTest.refusesToEvaluateACommittedReplayIfItsStateCanDiffer` and `refusesAReplayOfTheSinkThatCannotKeepItsState`. They replace an expected failure whose replay had no write and an edited function, which no connector can see.
+
+## The driver that loses the commit
+
+A driver that had run its tasks and then found the other's commit went on with its own state. It now fails if that state can differ, and stores `tablelog-replaced-state`, because a restart would otherwise keep its files.
+A driver that dies before its commit leaves no such record, and its files look like those of the attempt that committed. `ConcurrentDriversTest` has both cases, the second as the expected failure `spark-second-driver-replaces-state`.

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.testing.KnownBugs;
 import java.util.List;
 import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes of rows that an earlier query has read from the target. */
 class EarlierReadTest extends SparkFixture {
@@ -207,6 +210,60 @@ class EarlierReadTest extends SparkFixture {
     runSql(
         "SET `spark.tablelog.read-version`=3", "DELETE FROM t WHERE id = 1", "UPDATE t SET id = 5");
     assertIds("5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAnOverwriteFromCollectedRowsUntilTheyAreCollectedAgain(boolean usesRdd) {
+    collectRows("TABLE t", usesRdd);
+    runConcurrently("INSERT INTO t VALUES (2)").run();
+    assertIds("1", "2");
+
+    assertConflict(() -> runSql("INSERT OVERWRITE t TABLE v"));
+    assertConflict(() -> spark.table("v").write().mode("overwrite").saveAsTable("t"));
+    assertConflict(() -> runSql("REPLACE TABLE t AS SELECT id, 1 AS added FROM v"));
+
+    collectRows("SELECT id + 10 AS id FROM t", usesRdd);
+    runSql("INSERT OVERWRITE t TABLE v", "INSERT OVERWRITE t TABLE v");
+    runConcurrently("INSERT INTO t VALUES (3)").run();
+    assertConflict(() -> runSql("INSERT OVERWRITE t TABLE v"));
+    runSql("INSERT OVERWRITE t WITH ('read-version' = 'none') TABLE v");
+    assertIds("11", "12");
+  }
+
+  @Test
+  void overwritesWithLocalRowsIfNoOtherSessionHasChangedCollectedRows() {
+    assertThat(spark.table("t").count()).isOne();
+    spark.table("t").show();
+    collectRows("SELECT * FROM t WHERE id < 10", /* usesRdd= */ false);
+    runSql("INSERT INTO t VALUES (2)", "DELETE FROM t WHERE id = 1");
+    runConcurrently("INSERT INTO t VALUES (20)").run();
+
+    runSql("INSERT OVERWRITE t TABLE v");
+    assertIds("1");
+  }
+
+  @Test
+  void refusesAMergeOfCollectedRowsThatHaveChanged() throws Exception {
+    collectRows("TABLE t", /* usesRdd= */ false);
+    runConcurrently("INSERT INTO t VALUES (2)").run();
+
+    KnownBugs.expectFailure(
+        "spark-row-change-from-collected-rows",
+        () -> assertConflict(() -> runSql(MERGE + " WHEN NOT MATCHED BY SOURCE THEN DELETE")));
+  }
+
+  /** Stores the result of {@code query} as the view {@code v}. PySpark makes an RDD of a list. */
+  private void collectRows(String query, boolean usesRdd) {
+    Dataset<Row> input = spark.sql(query);
+    List<Row> rows = input.collectAsList();
+    Dataset<Row> copy =
+        usesRdd
+            ? spark.createDataFrame(
+                JavaSparkContext.fromSparkContext(spark.sparkContext()).parallelize(rows),
+                input.schema())
+            : spark.createDataFrame(rows, input.schema());
+    copy.createOrReplaceTempView("v");
   }
 
   @Test

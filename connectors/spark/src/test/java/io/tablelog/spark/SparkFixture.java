@@ -56,6 +56,12 @@ abstract class SparkFixture {
     return configureSession(APPLICATION.newSession());
   }
 
+  /** Returns a session that, like another driver, does not see the running streaming queries. */
+  SparkSession createSessionWithOwnQueries() {
+    return configureSession(
+        new org.apache.spark.sql.classic.SparkSession(APPLICATION.sparkContext()));
+  }
+
   /** Returns a session as it is after ADD JAR. */
   SparkSession createSessionWithoutExtension() {
     return configureSession(

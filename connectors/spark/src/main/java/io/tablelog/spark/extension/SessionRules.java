@@ -5,6 +5,7 @@ import io.tablelog.spark.read.RddReads;
 import io.tablelog.spark.read.TraceScans;
 import io.tablelog.spark.write.HideOverwriteConditions;
 import io.tablelog.spark.write.KeepCommittedState;
+import io.tablelog.spark.write.PinFunctionReads;
 import io.tablelog.spark.write.PinReplayReads;
 import java.util.List;
 import org.apache.spark.sql.SparkSessionExtensions;
@@ -46,6 +47,7 @@ final class SessionRules {
     extensions.injectPlanNormalizationRule(RefreshStaleCaches::new);
     extensions.injectPlanNormalizationRule(session -> new UnifyTableVersions());
     extensions.injectPlanNormalizationRule(session -> new PinReplayReads());
+    extensions.injectPlanNormalizationRule(session -> new PinFunctionReads());
     extensions.injectPlanNormalizationRule(session -> new PlanRowChanges.HideFromOptimizer());
     extensions.injectPlannerStrategy(session -> new PlanRowChanges());
     extensions.injectPlannerStrategy(session -> new PlanMultiInserts());

@@ -4,6 +4,7 @@ import static io.tablelog.spark.procedure.SqlProcedure.addBatchParameters;
 import static io.tablelog.spark.procedure.SqlProcedure.allowValue;
 import static io.tablelog.spark.procedure.SqlProcedure.requireText;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ObjectArrays;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.core.expression.Predicate;
@@ -30,6 +31,8 @@ import io.tablelog.spark.statement.StatementRunner;
 import io.tablelog.spark.write.BatchIds;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.connector.catalog.procedures.ProcedureParameter;
 import org.apache.spark.sql.connector.catalog.procedures.UnboundProcedure;
 import org.apache.spark.sql.types.DataTypes;
@@ -114,16 +117,20 @@ public final class Procedures {
                 .orElse(RedoPolicy.DEFAULT.maxRoundCount()));
     TableVersion head = warehouse.loadHead(arguments.getText("table"));
     String source = arguments.getText("source");
+    Supplier<LogicalPlan> command =
+        Suppliers.memoize(() -> Upserts.createCommand(head, source, arguments.getNames("key")));
     return Result.describeJob(
         StreamingQueries.callWithInput(
             source,
-            () ->
-                StatementRunner.runCommand(
-                    head,
-                    "merge",
-                    () -> Upserts.createCommand(head, source, arguments.getNames("key")),
-                    policy,
-                    arguments.toOptions())));
+            () -> {
+              // The replay checks of foreachBatch see only the inputs that have been planned.
+              if (StreamingQueries.findCurrentQuery().isPresent()
+                  && !BatchIds.isCommitted(head.table(), arguments.toOptions())) {
+                var unused = command.get();
+              }
+              return StatementRunner.runCommand(
+                  head, "merge", command, policy, arguments.toOptions());
+            }));
   }
 
   private static Result setPartitioning(Warehouse warehouse, Arguments arguments) {

@@ -1,13 +1,8 @@
 package io.tablelog.spark.read;
 
 import com.google.common.collect.MapMaker;
-import io.tablelog.core.expression.Predicate;
-import io.tablelog.core.expression.Predicates;
-import io.tablelog.spark.session.TableVersion;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
@@ -17,9 +12,7 @@ import org.apache.spark.rdd.RDD;
  * RDD ids increase, so they order the first scan and the creation of an RDD.
  */
 final class ApplicationReads {
-  private static final int MAX_PREDICATE_COUNT = 100;
-
-  private final Map<SparkContext, Map<String, ScanUnion>> applications =
+  private final Map<SparkContext, Map<String, TableScans>> applications =
       new MapMaker().weakKeys().makeMap();
   private final Map<RDD<?>, List<EarlierRead>> readsByRdd = new MapMaker().weakKeys().makeMap();
 
@@ -29,7 +22,8 @@ final class ApplicationReads {
           .computeIfAbsent(context, unused -> new ConcurrentHashMap<>())
           .computeIfAbsent(
               scan.version().resolveAddress(),
-              address -> new ScanUnion(context.newRddId(), scan.version()))
+              address -> new TableScans(context.newRddId(), new ScanUnion(scan.version())))
+          .union()
           .addScan(scan.version(), scan.predicate());
     }
   }
@@ -41,37 +35,9 @@ final class ApplicationReads {
         unused ->
             applications.getOrDefault(rdd.context(), Map.of()).values().stream()
                 .filter(scans -> scans.firstRddId < rdd.id())
-                .map(ScanUnion::createRead)
+                .map(scans -> scans.union().createRead())
                 .toList());
   }
 
-  private static final class ScanUnion {
-    private final int firstRddId;
-    private final Set<Predicate> predicates = new LinkedHashSet<>();
-    private TableVersion oldestVersion;
-    private boolean readsAllRows;
-
-    ScanUnion(int firstRddId, TableVersion version) {
-      this.firstRddId = firstRddId;
-      this.oldestVersion = version;
-    }
-
-    synchronized void addScan(TableVersion version, Predicate predicate) {
-      readsAllRows |=
-          predicates.size() == MAX_PREDICATE_COUNT
-              || !version.getCommittedSchema().equals(oldestVersion.getCommittedSchema());
-      if (!readsAllRows) {
-        predicates.add(predicate);
-      }
-      if (version.snapshot().getVersion() < oldestVersion.snapshot().getVersion()) {
-        oldestVersion = version;
-      }
-    }
-
-    synchronized EarlierRead createRead() {
-      Predicate predicate =
-          readsAllRows ? Predicates.alwaysTrue() : Predicates.or(List.copyOf(predicates));
-      return new EarlierRead(new TableRead(oldestVersion, predicate, false), false);
-    }
-  }
+  private record TableScans(int firstRddId, ScanUnion union) {}
 }

@@ -1,5 +1,6 @@
 package io.tablelog.spark.read;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.MapMaker;
 import com.google.common.graph.Traverser;
 import io.tablelog.spark.convert.Seqs;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.spark.Dependency;
 import org.apache.spark.SparkContext;
+import org.apache.spark.rdd.ParallelCollectionRDD;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.LogicalRDD;
@@ -89,6 +91,12 @@ public final class RddReads {
       }
     }
     return reads;
+  }
+
+  static boolean hasDriverRows(List<RDD<?>> rdds) {
+    return Iterables.any(
+        Traverser.<RDD<?>>forGraph(RddReads::listUntracedParents).breadthFirst(rdds),
+        ParallelCollectionRDD.class::isInstance);
   }
 
   private static List<RDD<?>> listUntracedParents(RDD<?> rdd) {

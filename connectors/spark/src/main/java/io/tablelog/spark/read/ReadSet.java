@@ -91,6 +91,13 @@ public final class ReadSet {
         SQLExecution.getQueryExecution(DriverResources.getCurrent().getExecutionId());
     findForeachBatchQuery().ifPresent(reads::addMicroBatch);
     reads.addPlan(statement.optimizedPlan());
+    if (reads.removesRows) {
+      CollectedReads.findReads(reads.target)
+          .filter(unused -> new PlanInputs(statement.optimizedPlan()).hasDriverRows())
+          .map(CollectedReads::beginValidation)
+          .filter(unused -> reads.readVersion.isEmpty())
+          .ifPresent(read -> reads.addRead(read.advanceVersion(reads.target)));
+    }
     DeferredQueries.listAllBranches(statement.optimizedPlan())
         .forEach(branch -> reads.addDeferredQueries(statement, branch));
     return reads;
@@ -135,6 +142,7 @@ public final class ReadSet {
   /** Records that the commit {@code version} changed the table and validated these reads. */
   public void recordCommit(long version) {
     rddReads.forEach(read -> read.addOwnCommit(version));
+    CollectedReads.findReads(target).ifPresent(reads -> reads.addOwnCommit(version));
     if (microBatchPlan != null) {
       microBatchPlan.setTagValue(getCommitTag(), true);
     }

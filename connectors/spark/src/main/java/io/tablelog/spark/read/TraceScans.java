@@ -57,6 +57,7 @@ public final class TraceScans extends ColumnarRule {
       return;
     }
     RddReads.recordPlannedReads(leaf.session().sparkContext(), reads, hasCompleteLineage);
+    CollectedReads.recordReads(leaf.session(), reads);
     if (leaf instanceof LocalTableScanExec count) {
       RddReads.recordReads(count.inputRDD(), reads);
     } else if (leaf instanceof AdaptiveSparkPlanExec

@@ -185,6 +185,7 @@ public final class CreationWrite extends PartitionedWrite implements RetryableWr
           batch.map(creation::commitBatch).orElseGet(creation::commitWithoutBatchId);
       if (committed.duplicate() && batch.isPresent()) {
         checkRetry(target.warehouse(), target.name(), batch.get(), getOperation(), committed);
+        KeepCommittedState.checkStoredState();
       }
       reads.ifPresent(validated -> validated.recordCommit(committed.version()));
       CommitReports.reportCommit(target.name(), committed);

@@ -74,7 +74,8 @@ final class ForeachBatchRetries {
     }
     Optional<Committed> duplicate =
         original.map(commit -> origin.get().confirmDuplicate(table, commit, operation));
-    duplicate.ifPresent(unused -> ReplayChecks.of(query.orElseThrow()).recordOwnCommit(table));
+    duplicate.ifPresent(
+        unused -> ReplayChecks.of(query.orElseThrow()).recordOwnCommit(table, batch));
     return duplicate;
   }
 
@@ -83,7 +84,7 @@ final class ForeachBatchRetries {
       StreamExecution query, Table table, CommittedBatch commit) {
     MicroBatch batch = MicroBatch.of(query);
     if (batch.replayed() && batch.mayPrecedeCommit(table.readCommitTime(commit))) {
-      ReplayChecks.of(query).recordOwnCommit(table);
+      ReplayChecks.of(query).recordOwnCommit(table, commit.batch());
     }
   }
 

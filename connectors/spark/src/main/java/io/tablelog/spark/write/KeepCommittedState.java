@@ -97,6 +97,7 @@ public final class KeepCommittedState extends ColumnarRule {
         && !hasStoredState(input)
         && hasStateFiles(input))) {
       if (hasOwnCommit) {
+        checkStoredState();
         new StateRecomputation(query, input).checkRecomputation();
       }
       execution.toRdd().count();
@@ -114,6 +115,16 @@ public final class KeepCommittedState extends ColumnarRule {
                     new StateStoreProviderId(store, query.runId()),
                     execution.currentBatchId() + 1,
                     store.storeName()));
+  }
+
+  /** A write must call this if it has run its input, and another driver has committed first. */
+  static void checkStoredState() {
+    StreamExecution query = StreamingQueries.findCurrentQuery().orElse(null);
+    if (query != null
+        && (!StreamingQueries.usesForeachBatch(query) || ReplayChecks.of(query).hasOwnCommit())
+        && hasStoredState(query.lastExecution().executedPlan())) {
+      new StateRecomputation(query, query.lastExecution().executedPlan()).checkStoredState();
+    }
   }
 
   /**
@@ -139,7 +150,8 @@ public final class KeepCommittedState extends ColumnarRule {
 
   /** Tasks store their state before the sink commits, but a copy of a checkpoint can lack it. */
   private static boolean hasStateFiles(SparkPlan input) {
-    return !input.exists(node -> node instanceof StateStoreWriter && !hasOperatorFiles(node));
+    return !StateRecomputation.hasReplacedState(StreamingQueries.getCurrentQuery())
+        && !input.exists(node -> node instanceof StateStoreWriter && !hasOperatorFiles(node));
   }
 
   private static Stream<StateStoreId> listStores(SparkPlan node) {

@@ -163,10 +163,16 @@ final class MicroBatchWrite implements StreamingWrite {
     if (FirstReleaseSinks.allowsRollback(query) && !info.options().containsKey("writer-id")) {
       FirstReleaseSinks.fenceReplay(table, MicroBatch.of(query), batch.writerId());
     }
-    return write
-        .commit()
-        .commitFiles(
-            PartitionedWrite.collectFiles(write.target().getFiles(), messages), Optional.of(batch));
+    Committed committed =
+        write
+            .commit()
+            .commitFiles(
+                PartitionedWrite.collectFiles(write.target().getFiles(), messages),
+                Optional.of(batch));
+    if (committed.duplicate()) {
+      KeepCommittedState.checkStoredState();
+    }
+    return committed;
   }
 
   private DefinitionCheck createDefinitionCheck(Schema planned) {

@@ -1,6 +1,7 @@
 package io.tablelog.spark.write;
 
 import static io.tablelog.spark.session.Interrupts.callInterruptibly;
+import static io.tablelog.spark.session.Interrupts.runInterruptibly;
 
 import com.google.common.collect.Streams;
 import io.tablelog.client.CommittedBatch;
@@ -54,6 +55,10 @@ public final class PinReplayReads extends Rule<LogicalPlan> {
     boolean pinsReads = batch.replayed() && !checks.acceptsInexactReplay();
     Map<String, Long> originalVersions =
         pinsReads ? callInterruptibly(() -> checks.loadOriginalVersions(query)) : Map.of();
+    if (pinsReads) {
+      runInterruptibly(() -> checks.getFunctionInputs().loadOriginalInputs(query));
+    }
+    checks.getFunctionInputs().recordUnversionedInputs(plan);
     return plan.transformUpWithSubqueries(
         PartialFunction.fromFunction(
             node -> {
@@ -126,19 +131,24 @@ public final class PinReplayReads extends Rule<LogicalPlan> {
       TableVersion validatedVersion,
       ReplayChecks checks) {
     checks.recordRead(version);
+    return createPinnedRelation(relation, version, validatedVersion);
+  }
+
+  static LogicalPlan createPinnedRelation(
+      DataSourceV2Relation relation, TableVersion version, TableVersion validatedVersion) {
     LogicalPlan alias = VersionedTable.pinRelation(relation, version);
     alias.children().head().setTagValue(ReadSet.VALIDATED_VERSION, validatedVersion);
     return alias;
   }
 
-  private static Optional<TableVersion> findEarlierVersion(
+  static Optional<TableVersion> findEarlierVersion(
       DataSourceV2Relation relation, TableVersion head, long version) {
     return callInterruptibly(() -> findSnapshot(() -> head.table().getSnapshotAt(version)))
         .flatMap(
             snapshot -> adaptSchema((VersionedTable) relation.table(), head.travelTo(snapshot)));
   }
 
-  private static boolean changesRows(HistoryEntry entry) {
+  static boolean changesRows(HistoryEntry entry) {
     return entry.kind() != HistoryEntry.Kind.COMPACTION
         && entry.added().fileCount() + entry.removed().fileCount() > 0;
   }
@@ -181,7 +191,7 @@ public final class PinReplayReads extends Rule<LogicalPlan> {
   }
 
   /** A group may hold both a batch of the micro-batch and those of other jobs. */
-  private static Set<String> listSourceIds(HistoryEntry entry) {
+  static Set<String> listSourceIds(HistoryEntry entry) {
     return entry.members().isEmpty()
         ? Set.of(entry.batch().sourceId())
         : entry.members().stream()

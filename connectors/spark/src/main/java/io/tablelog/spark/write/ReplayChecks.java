@@ -36,11 +36,13 @@ final class ReplayChecks {
   // The keys of these collections are results of getLocation.
   private final Set<String> committedTables = ConcurrentHashMap.newKeySet();
   private final Set<String> tablesReadAtHead = ConcurrentHashMap.newKeySet();
+  private final Set<String> ambiguousTables = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> readVersionsByTable = new ConcurrentHashMap<>();
   private final Map<String, Long> unreadVersionsByTable = new ConcurrentHashMap<>();
   private final Map<String, Long> unavailableVersionsByTable = new ConcurrentHashMap<>();
   private final Map<String, TableVersion> unreadHeadsByTable = new ConcurrentHashMap<>();
 
+  private final FunctionInputs functionInputs = new FunctionInputs();
   private final List<StaticReads.Write> storedWrites = new ArrayList<>();
   private volatile boolean areStoredReadsFinal;
 
@@ -61,19 +63,49 @@ final class ReplayChecks {
   /** Must precede each write that no attempt has committed. It does nothing outside a stream. */
   static void checkNewWrite(Catalog catalog, String tableName, Optional<BatchId> batch) {
     StreamExecution query = StreamingQueries.findCurrentQuery().orElse(null);
-    if (query == null || of(query).readVersionsByTable.isEmpty()) {
+    if (query == null || !StreamingQueries.usesForeachBatch(query)) {
       return;
     }
+    ReplayChecks checks = of(query);
     runInterruptibly(
         () -> {
-          of(query).checkReads(Warehouse.resolveTableLocation(catalog, tableName));
-          batch.ifPresent(
-              id -> of(query).storeReads(query, StaticReads.Write.of(catalog, tableName, id)));
+          String location = Warehouse.resolveTableLocation(catalog, tableName);
+          checks.checkReads(location);
+          if (batch.isPresent() || checks.hasOwnCommit()) {
+            checks.checkFunctionInputs();
+          }
+          if (batch.isPresent()) {
+            StaticReads.Write write = StaticReads.Write.of(catalog, tableName, batch.get());
+            checks.storeReads(query, write);
+            checks.functionInputs.storeInputs(query, write);
+          }
+          checks.functionInputs.recordWrite(location, batch);
         });
   }
 
+  FunctionInputs getFunctionInputs() {
+    return functionInputs;
+  }
+
+  private void checkFunctionInputs() {
+    functionInputs
+        .findChangedInput()
+        .ifPresent(
+            name ->
+                refuseReplay(
+                    "a committed write and a remaining write may both depend on %s, which can have other values now"
+                        .formatted(name)));
+    for (String location : ambiguousTables) {
+      refuseReplay(
+          "the function read several versions of table %s before a committed write, and a write remains"
+              .formatted(location));
+    }
+  }
+
   private synchronized void storeReads(StreamExecution query, StaticReads.Write write) {
-    if (areStoredReadsFinal || storedWrites.stream().anyMatch(StaticReads.Write::mayBeCommitted)) {
+    if (readVersionsByTable.isEmpty()
+        || areStoredReadsFinal
+        || storedWrites.stream().anyMatch(StaticReads.Write::mayBeCommitted)) {
       areStoredReadsFinal = true;
       return;
     }
@@ -143,8 +175,9 @@ final class ReplayChecks {
   }
 
   /** Records that another attempt of the micro-batch has committed to {@code table}. */
-  void recordOwnCommit(Table table) {
+  void recordOwnCommit(Table table, BatchId batch) {
     committedTables.add(getLocation(table));
+    functionInputs.recordWrite(getLocation(table), Optional.of(batch));
   }
 
   boolean hasOwnCommit() {
@@ -173,6 +206,11 @@ final class ReplayChecks {
   /** Records that a replay cannot read {@code table} at the original {@code version}. */
   void recordUnavailableVersion(Table table, long version) {
     unavailableVersionsByTable.put(getLocation(table), version);
+  }
+
+  /** Records that the function reads {@code table}, which has no single original version. */
+  void recordAmbiguousVersion(Table table) {
+    ambiguousTables.add(getLocation(table));
   }
 
   /** Throws, unless the user has accepted an inexact replay of this micro-batch. */

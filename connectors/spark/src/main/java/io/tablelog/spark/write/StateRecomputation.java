@@ -26,11 +26,19 @@ import scala.reflect.ClassTag;
  * committed output.
  */
 final class StateRecomputation {
+  private static final CheckpointFile<ReplacedState> FILE =
+      new CheckpointFile<>("tablelog-replaced-state", ReplacedState.class);
+
+  /** A micro-batch with state files of an attempt that did not commit its output. */
+  record ReplacedState(String microBatchId) {}
+
+  private final StreamExecution query;
   private final ReplayChecks checks;
   private final boolean mayDiffer;
 
   StateRecomputation(StreamExecution query, SparkPlan input) {
     MicroBatch batch = MicroBatch.of(query);
+    this.query = query;
     checks = ReplayChecks.of(query);
     mayDiffer =
         input.exists(node -> node instanceof StateStoreWriter && !isRepeatable(node, batch));
@@ -68,6 +76,23 @@ final class StateRecomputation {
       checks.refuseReplay(
           "an earlier attempt has committed its output, and this one computes the state again from a nondeterministic expression or a static input that may have changed");
     }
+  }
+
+  /** Like {@link #checkRecomputation}, after the tasks have run. A restart is refused as well. */
+  void checkStoredState() {
+    if (mayDiffer) {
+      FILE.writeContent(query, describeState(query), /* overwrites= */ true);
+    }
+    checkRecomputation();
+  }
+
+  /** Returns whether {@link #checkStoredState} has refused the current micro-batch. */
+  static boolean hasReplacedState(StreamExecution query) {
+    return FILE.readContent(query).filter(describeState(query)::equals).isPresent();
+  }
+
+  private static ReplacedState describeState(StreamExecution query) {
+    return new ReplacedState(MicroBatch.of(query).getSourceId());
   }
 
   /** Returns {@code rows}, whose jobs are checked once a write has found its own commit. */

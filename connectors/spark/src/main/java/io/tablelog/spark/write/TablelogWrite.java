@@ -83,7 +83,9 @@ final class TablelogWrite extends PartitionedWrite implements RetryableWrite {
         new TaskWriterFactory(
             version.getFiles(), commit.getFileAllocator(), options.getFileLimits(), conversion),
         files -> {
-          commit.commitFiles(files, batch);
+          if (commit.commitFiles(files, batch).duplicate()) {
+            KeepCommittedState.checkStoredState();
+          }
           committedVersion = commit.findCommittedVersion();
         });
   }

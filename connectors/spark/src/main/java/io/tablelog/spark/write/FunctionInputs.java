@@ -1,0 +1,123 @@
+package io.tablelog.spark.write;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import io.tablelog.client.BatchId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
+
+/**
+ * What one attempt of foreachBatch has read so far, apart from {@link StaticReads}. A write may
+ * depend on any earlier query, through a checkpoint or collected rows. Thread-safe.
+ *
+ * <p>A read of a table is identified by the number of the function's earlier writes to that table,
+ * so that a replay sees its own commits in the same queries as the original attempt.
+ */
+final class FunctionInputs {
+  /** Stands for the version of a table of which a write may have combined several. */
+  static final long AMBIGUOUS_VERSION = -1;
+
+  private static final CheckpointFile<Content> FILE =
+      new CheckpointFile<>("tablelog-function-inputs", Content.class);
+
+  record Content(String microBatchId, List<Entry> entries) {}
+
+  /** The inputs that preceded {@code write}. They bind every replay once it is committed. */
+  record Entry(
+      StaticReads.Write write, Map<String, Long> versionsByRead, Set<UnversionedInput> inputs) {}
+
+  private final String attemptId = UUID.randomUUID().toString();
+  private final Set<UnversionedInput> inputs = new HashSet<>();
+  private final Map<String, Long> versionsByRead = new HashMap<>();
+  private final Set<String> retainedReads = new HashSet<>();
+  private final SetMultimap<String, Object> writesByLocation = HashMultimap.create();
+  private final List<Entry> entries = new ArrayList<>();
+  private final Map<String, Long> originalVersionsByRead = new HashMap<>();
+  private final SetMultimap<String, String> originalContentIdsByName = HashMultimap.create();
+
+  /** Loads the inputs of the writes that earlier attempts have committed. */
+  synchronized void loadOriginalInputs(StreamExecution query) {
+    List<Entry> storedEntries =
+        FILE.readContent(query)
+            .filter(content -> content.microBatchId().equals(MicroBatch.of(query).getSourceId()))
+            .map(Content::entries)
+            .orElse(List.of());
+    for (Entry entry : storedEntries) {
+      if (entry.write().mayBeCommitted()) {
+        entries.add(entry);
+        originalVersionsByRead.putAll(entry.versionsByRead());
+        entry
+            .inputs()
+            .forEach(input -> originalContentIdsByName.put(input.name(), input.contentId()));
+      }
+    }
+  }
+
+  /** Must precede the commit of {@code write}. Stores nothing if there are no inputs. */
+  synchronized void storeInputs(StreamExecution query, StaticReads.Write write) {
+    if (!inputs.isEmpty() || !versionsByRead.isEmpty()) {
+      entries.add(new Entry(write, Map.copyOf(versionsByRead), Set.copyOf(inputs)));
+      FILE.writeContent(
+          query, new Content(MicroBatch.of(query).getSourceId(), entries), /* overwrites= */ true);
+    }
+  }
+
+  synchronized void recordUnversionedInputs(LogicalPlan plan) {
+    inputs.addAll(UnversionedInput.listInputs(plan, attemptId));
+  }
+
+  /**
+   * Records a read of the table at {@code location}.
+   *
+   * @param isRetained whether the function gets the result, and so can pass it to a later write
+   */
+  synchronized void recordRead(String location, long version, boolean isRetained) {
+    String read = getReadKey(location);
+    versionsByRead.merge(
+        read,
+        version,
+        (earlier, later) ->
+            earlier.equals(later) || !retainedReads.contains(read) ? later : AMBIGUOUS_VERSION);
+    if (isRetained) {
+      retainedReads.add(read);
+    }
+  }
+
+  /** Records a new or a skipped write. Repeated calls for one {@code batch} count once. */
+  synchronized void recordWrite(String location, Optional<BatchId> batch) {
+    if (batch.isPresent()) {
+      writesByLocation.put(location, batch.get());
+    } else {
+      // A replay repeats this write, which must then depend on its target's current rows.
+      versionsByRead.remove(getReadKey(location));
+      writesByLocation.put(location, new Object());
+    }
+  }
+
+  synchronized Optional<Long> findOriginalVersion(String location) {
+    return Optional.ofNullable(originalVersionsByRead.get(getReadKey(location)));
+  }
+
+  /** Returns the name of an input that may have had other values for a committed write. */
+  synchronized Optional<String> findChangedInput() {
+    return inputs.stream()
+        .filter(
+            input ->
+                originalContentIdsByName.containsKey(input.name())
+                    && !originalContentIdsByName.containsEntry(input.name(), input.contentId()))
+        .map(UnversionedInput::name)
+        .findAny();
+  }
+
+  private String getReadKey(String location) {
+    return location + "#" + writesByLocation.get(location).size();
+  }
+}

@@ -1,0 +1,100 @@
+package io.tablelog.spark.write;
+
+import static io.tablelog.spark.session.Interrupts.callInterruptibly;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
+import io.tablelog.client.HistoryEntry;
+import io.tablelog.spark.session.StreamingQueries;
+import io.tablelog.spark.session.TableVersion;
+import io.tablelog.spark.session.VersionedTable;
+import java.util.List;
+import java.util.Set;
+import org.apache.spark.sql.catalyst.plans.logical.Command;
+import org.apache.spark.sql.catalyst.plans.logical.DeleteFromTable;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.MergeIntoTable;
+import org.apache.spark.sql.catalyst.plans.logical.UpdateTable;
+import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
+import scala.PartialFunction;
+
+/**
+ * Records the queries of a foreachBatch function in {@link FunctionInputs}. In a replay, it moves
+ * their tables to the versions that preceded the committed writes.
+ */
+public final class PinFunctionReads extends Rule<LogicalPlan> {
+  @Override
+  public LogicalPlan apply(LogicalPlan plan) {
+    StreamExecution query =
+        StreamingQueries.findCurrentQuery()
+            .filter(StreamingQueries::usesForeachBatch)
+            .filter(StreamingQueries::isRunningMicroBatch)
+            .orElse(null);
+    if (query == null || plan.isStreaming()) {
+      return plan;
+    }
+    FunctionInputs inputs = ReplayChecks.of(query).getFunctionInputs();
+    inputs.recordUnversionedInputs(plan);
+    boolean isRetained = !plan.exists(Command.class::isInstance);
+    List<LogicalPlan> targets = listRowChangeTargets(plan);
+    return plan.transformUpWithSubqueries(
+        PartialFunction.fromFunction(
+            node -> {
+              TableVersion head = VersionedTable.findHeadVersion(node).orElse(null);
+              if (head == null || targets.contains(node)) {
+                return node;
+              }
+              String location = ReplayChecks.getLocation(head.table());
+              long headVersion = head.snapshot().getVersion();
+              long version = inputs.findOriginalVersion(location).orElse(headVersion);
+              inputs.recordRead(location, version, isRetained);
+              return version == headVersion
+                  ? node
+                  : callInterruptibly(
+                      () -> pinRelation((DataSourceV2Relation) node, head, version, query));
+            }));
+  }
+
+  private static List<LogicalPlan> listRowChangeTargets(LogicalPlan plan) {
+    return StreamingQueries.listNodes(plan)
+        .filter(
+            node ->
+                node instanceof MergeIntoTable
+                    || node instanceof UpdateTable
+                    || node instanceof DeleteFromTable)
+        .flatMap(change -> StreamingQueries.listNodes(change.children().head()))
+        .toList();
+  }
+
+  private static LogicalPlan pinRelation(
+      DataSourceV2Relation relation, TableVersion head, long version, StreamExecution query) {
+    ReplayChecks checks = ReplayChecks.of(query);
+    if (version == FunctionInputs.AMBIGUOUS_VERSION) {
+      checks.recordAmbiguousVersion(head.table());
+      return relation;
+    }
+    TableVersion original = PinReplayReads.findEarlierVersion(relation, head, version).orElse(null);
+    if (original == null) {
+      checks.recordUnavailableVersion(head.table(), version);
+      return relation;
+    }
+    // A cached table can precede the original version.
+    if (version < head.snapshot().getVersion()) {
+      Iterable<HistoryEntry> changes =
+          Iterables.filter(
+              head.table().readHistory(version, head.snapshot().getVersion()),
+              PinReplayReads::changesRows);
+      if (Iterables.isEmpty(changes)) {
+        return relation;
+      }
+      Set<String> ownSourceIds = Set.of(MicroBatch.of(query).getSourceId());
+      Streams.stream(changes)
+          .filter(entry -> !PinReplayReads.listSourceIds(entry).equals(ownSourceIds))
+          .findFirst()
+          .ifPresent(entry -> checks.recordUnreadVersion(head.table(), entry.version()));
+    }
+    return PinReplayReads.createPinnedRelation(relation, original, head);
+  }
+}

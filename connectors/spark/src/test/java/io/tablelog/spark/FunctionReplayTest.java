@@ -1,0 +1,232 @@
+package io.tablelog.spark;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.testing.KnownBugs;
+import java.util.function.UnaryOperator;
+import org.apache.spark.api.java.function.VoidFunction2;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.streaming.Trigger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A foreachBatch function writes the rows that have a value of {@code p} to one table, and then the
+ * others to a second table. It fails between the two.
+ */
+@Tag("slow")
+class FunctionReplayTest extends StreamFixture {
+  enum Copy {
+    NONE,
+    PERSIST,
+    LOCAL_CHECKPOINT,
+    COLLECT
+  }
+
+  enum Write {
+    APPEND,
+    MERGE,
+    PROCEDURE
+  }
+
+  private UnaryOperator<Dataset<Row>> streamTransform = rows -> rows;
+  private UnaryOperator<Dataset<Row>> functionTransform = rows -> rows;
+  private String firstTable = "matched";
+  private String firstValue = "p";
+  private String secondTable = "output";
+  private Write write = Write.APPEND;
+  private boolean skipsEmptyWrite;
+
+  @BeforeEach
+  void createDimension() {
+    runSql(
+        "CREATE TABLE users AS SELECT 1L AS id, 'a' AS p",
+        "CREATE TABLE matched (id BIGINT, p STRING)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NONE, APPEND",
+    "NONE, MERGE",
+    "NONE, PROCEDURE",
+    "PERSIST, APPEND",
+    "LOCAL_CHECKPOINT, MERGE",
+    "COLLECT, APPEND"
+  })
+  void readsTheOriginalVersionOfATable(Copy copy, Write write) throws Exception {
+    this.write = write;
+    functionTransform = rows -> copyRows(copy, joinUsers(rows));
+    failAfterFirstWrite();
+    runSql("INSERT OVERWRITE users VALUES (2, 'a'), (4, 'a')", "INSERT INTO input VALUES (4, 'd')");
+    failAfterFirstWrite();
+    routeRows(false);
+    assertThat(queryRows("SELECT id FROM matched")).containsExactlyInAnyOrder("1", "4");
+    assertOutput("2", "3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LOCAL_CHECKPOINT, 1", "NONE, 3"})
+  void seesItsOwnCommitOnlyInQueriesThatFollowIt(Copy copy, int expectedRowCount) throws Exception {
+    firstTable = "users";
+    functionTransform =
+        rows -> copyRows(copy, joinUsers(rows).selectExpr("id", "if(p IS NULL, 'new', NULL) p"));
+    failAfterFirstWrite();
+    routeRows(false);
+    assertThat(queryRows("TABLE output")).hasSize(expectedRowCount);
+  }
+
+  @Test
+  void refusesARemainingWriteToAChangedTableThatItReads() throws Exception {
+    secondTable = "users";
+    functionTransform = FunctionReplayTest::joinUsers;
+    failAfterFirstWrite();
+    runSql("INSERT INTO users VALUES (2, 'a')");
+    assertRefusalUntilAccepted();
+    assertThat(queryRows("SELECT id FROM users")).containsExactlyInAnyOrder("1", "2", "3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void refusesOnlyParquetFilesThatHaveChanged(boolean isInStream, boolean changesFiles)
+      throws Exception {
+    String path = directory.resolve("parquet").toString();
+    spark.table("users").write().parquet(path);
+    setTransform(
+        isInStream,
+        rows -> rows.select("id").join(rows.sparkSession().read().parquet(path), "id", "left"));
+    failAfterFirstWrite();
+    if (changesFiles) {
+      spark.sql("SELECT 2L id, 'a' p").write().mode("append").parquet(path);
+      assertRefusalUntilAccepted();
+      assertOutput("3");
+    } else {
+      routeRows(false);
+      assertOutput("2", "3");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesToDivideRowsByOtherRandomValues(boolean isInStream) throws Exception {
+    setTransform(isInStream, rows -> rows.selectExpr("id", "if(rand() < 0.5, p, NULL) p"));
+    failAfterFirstWrite();
+    assertRefusalUntilAccepted();
+  }
+
+  @Test
+  void refusesAnotherSample() throws Exception {
+    functionTransform = rows -> rows.sample(0.5);
+    failAfterFirstWrite();
+    assertRefusalUntilAccepted();
+  }
+
+  @Test
+  void resumesIfOnlyTheCommittedWriteHasRandomValues() throws Exception {
+    firstValue = "uuid() AS p";
+    functionTransform = FunctionReplayTest::joinUsers;
+    failAfterFirstWrite();
+    routeRows(false);
+    assertOutput("2", "3");
+  }
+
+  @Test
+  void resumesWithRandomValuesBeforeTheFirstCommitAndAfterTheLast() throws Exception {
+    streamTransform = rows -> rows.selectExpr("id", "if(rand() < 0.5, p, NULL) p");
+    functionTransform = Dataset::localCheckpoint;
+    firstTable = "absent";
+    assertThatThrownBy(() -> routeRows(false)).hasStackTraceContaining("absent");
+    firstTable = "matched";
+    routeRows(false);
+    deleteFromCheckpoint("commits/0");
+    routeRows(false);
+    assertThat(queryRows("SELECT id FROM matched UNION ALL SELECT id FROM output"))
+        .containsExactlyInAnyOrder("1", "2", "3");
+  }
+
+  @Test
+  void refusesAFunctionThatSkipsItsRemainingWrite() throws Exception {
+    String path = directory.resolve("parquet").toString();
+    spark.table("users").write().parquet(path);
+    functionTransform =
+        rows -> rows.select("id").join(rows.sparkSession().read().parquet(path), "id", "left");
+    skipsEmptyWrite = true;
+    failAfterFirstWrite();
+    spark.table("input").write().mode("overwrite").parquet(path);
+    KnownBugs.expectFailure("spark-replay-skips-remaining-write", this::assertRefusalUntilAccepted);
+  }
+
+  private void setTransform(boolean isInStream, UnaryOperator<Dataset<Row>> transform) {
+    if (isInStream) {
+      streamTransform = transform;
+    } else {
+      functionTransform = transform;
+    }
+  }
+
+  private static Dataset<Row> joinUsers(Dataset<Row> rows) {
+    return rows.select("id").join(rows.sparkSession().table("users"), "id", "left");
+  }
+
+  private static Dataset<Row> copyRows(Copy copy, Dataset<Row> rows) {
+    return switch (copy) {
+      case NONE -> rows;
+      case PERSIST -> rows.persist();
+      case LOCAL_CHECKPOINT -> rows.localCheckpoint();
+      case COLLECT -> rows.sparkSession().createDataFrame(rows.collectAsList(), rows.schema());
+    };
+  }
+
+  private void assertRefusalUntilAccepted() throws Exception {
+    long version = getVersion(secondTable);
+    for (int run = 0; run < 2; run++) {
+      assertThatThrownBy(() -> routeRows(false)).hasStackTraceContaining(INEXACT_REPLAY_ERROR);
+    }
+    assertThat(getVersion(secondTable)).isEqualTo(version);
+    acceptInexactReplay(0);
+    routeRows(false);
+  }
+
+  private void failAfterFirstWrite() {
+    assertThatThrownBy(() -> routeRows(true)).hasStackTraceContaining("Injected failure");
+  }
+
+  private void routeRows(boolean failsBetweenWrites) throws Exception {
+    VoidFunction2<Dataset<Row>, Long> function =
+        (batch, epoch) -> {
+          Dataset<Row> rows = functionTransform.apply(batch);
+          writeRows(rows.where("p IS NOT NULL").selectExpr("id", firstValue), firstTable, epoch);
+          checkState(!failsBetweenWrites, "Injected failure");
+          if (!skipsEmptyWrite || !rows.where("p IS NULL").isEmpty()) {
+            writeRows(rows.where("p IS NULL"), secondTable, epoch);
+          }
+        };
+    createWriter(streamTransform.apply(readInput()))
+        .foreachBatch(function)
+        .trigger(Trigger.AvailableNow())
+        .start()
+        .awaitTermination();
+  }
+
+  private void writeRows(Dataset<Row> rows, String table, long epoch) throws Exception {
+    var session = rows.sparkSession();
+    session.conf().set("spark.tablelog.writerId", "router");
+    session.conf().set("spark.tablelog.batchNumber", epoch);
+    if (write == Write.APPEND) {
+      rows.writeTo(table).append();
+      return;
+    }
+    rows.createOrReplaceTempView("changes");
+    session.sql(
+        write == Write.MERGE
+            ? "MERGE INTO %s t USING changes c ON t.id = c.id WHEN NOT MATCHED THEN INSERT *"
+                .formatted(table)
+            : "CALL lake.system.merge('%s', 'changes', 'id')".formatted(table));
+  }
+}
