@@ -220,6 +220,8 @@ class EarlierReadTest extends SparkFixture {
     assertIds("1", "2");
 
     assertConflict(() -> runSql("INSERT OVERWRITE t TABLE v"));
+    assertConflict(
+        () -> spark.table("v").localCheckpoint().write().mode("overwrite").insertInto("t"));
     assertConflict(() -> spark.table("v").write().mode("overwrite").saveAsTable("t"));
     assertConflict(() -> runSql("REPLACE TABLE t AS SELECT id, 1 AS added FROM v"));
 

@@ -28,8 +28,8 @@ final class CollectedReads {
   private final ScanUnion scans;
   private final Set<Long> ownVersions = new HashSet<>();
 
-  /** After a validation, the next collection replaces these scans, so that a retry can pass. */
-  private volatile boolean isValidated;
+  /** After an overwrite, the next collection replaces these scans, so that a retry can pass. */
+  private volatile boolean precedesOverwrite;
 
   private CollectedReads(TableVersion version) {
     scans = new ScanUnion(version);
@@ -48,7 +48,9 @@ final class CollectedReads {
             .compute(
                 version.resolveTableKey(),
                 (key, earlier) ->
-                    earlier == null || earlier.isValidated ? new CollectedReads(version) : earlier)
+                    earlier == null || earlier.precedesOverwrite
+                        ? new CollectedReads(version)
+                        : earlier)
             .scans
             .addScan(version, read.getScan().predicate());
       }
@@ -82,8 +84,8 @@ final class CollectedReads {
     }
   }
 
-  synchronized EarlierRead beginValidation() {
-    isValidated = true;
+  synchronized EarlierRead beginOverwrite() {
+    precedesOverwrite = true;
     EarlierRead read = scans.createRead();
     ownVersions.forEach(read::addOwnCommit);
     return read;

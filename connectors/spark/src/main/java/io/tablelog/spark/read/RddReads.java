@@ -5,6 +5,7 @@ import com.google.common.collect.MapMaker;
 import com.google.common.graph.Traverser;
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.DriverResources;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,9 @@ public final class RddReads {
   /** Without adaptive execution, a lineage omits the input of a broadcast or a subquery. */
   private static final ApplicationReads UNTRACED_READS = new ApplicationReads();
 
+  private static final Set<RDD<?>> COPIES_OF_DRIVER_ROWS =
+      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+
   private RddReads() {}
 
   /**
@@ -47,10 +51,14 @@ public final class RddReads {
           .filter(
               query -> rows.output().nonEmpty() && query.analyzed().output().equals(rows.output()))
           .ifPresent(
-              query ->
-                  recordReads(
-                      rows.rdd(),
-                      findPlanReads(query.optimizedPlan(), query instanceof IncrementalExecution)));
+              query -> {
+                if (new PlanInputs(query.optimizedPlan()).hasDriverRows()) {
+                  COPIES_OF_DRIVER_ROWS.add(rows.rdd());
+                }
+                recordReads(
+                    rows.rdd(),
+                    findPlanReads(query.optimizedPlan(), query instanceof IncrementalExecution));
+              });
     }
     return BoxedUnit.UNIT;
   }
@@ -96,7 +104,7 @@ public final class RddReads {
   static boolean hasDriverRows(List<RDD<?>> rdds) {
     return Iterables.any(
         Traverser.<RDD<?>>forGraph(RddReads::listUntracedParents).breadthFirst(rdds),
-        ParallelCollectionRDD.class::isInstance);
+        rdd -> rdd instanceof ParallelCollectionRDD || COPIES_OF_DRIVER_ROWS.contains(rdd));
   }
 
   private static List<RDD<?>> listUntracedParents(RDD<?> rdd) {

@@ -93,8 +93,8 @@ public final class ReadSet {
     reads.addPlan(statement.optimizedPlan());
     if (reads.removesRows) {
       CollectedReads.findReads(reads.target)
+          .map(CollectedReads::beginOverwrite)
           .filter(unused -> new PlanInputs(statement.optimizedPlan()).hasDriverRows())
-          .map(CollectedReads::beginValidation)
           .filter(unused -> reads.readVersion.isEmpty())
           .ifPresent(read -> reads.addRead(read.advanceVersion(reads.target)));
     }
