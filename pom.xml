@@ -33,6 +33,7 @@
     <module>rows/sequencer</module>
     <module>rows/data</module>
     <module>rows/maintenance</module>
+    <module>rows/migration</module>
     <module>server/iceberg</module>
     <module>server</module>
     <module>connectors/spark</module>
@@ -247,6 +248,11 @@
       <dependency>
         <groupId>io.tablelog</groupId>
         <artifactId>tablelog-maintenance</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tablelog</groupId>
+        <artifactId>tablelog-migration</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

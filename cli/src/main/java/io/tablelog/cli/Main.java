@@ -22,6 +22,7 @@ import io.tablelog.cli.rows.UpdateCommand;
 import io.tablelog.cli.rows.UpsertCommand;
 import io.tablelog.cli.server.SequencerCommand;
 import io.tablelog.cli.server.ServerCommand;
+import io.tablelog.cli.table.AdoptCommand;
 import io.tablelog.cli.table.AlterCommand;
 import io.tablelog.cli.table.ChangesCommand;
 import io.tablelog.cli.table.CheckpointCommand;
@@ -34,6 +35,7 @@ import io.tablelog.cli.table.HistoryCommand;
 import io.tablelog.cli.table.LeasesCommand;
 import io.tablelog.cli.table.LogCommand;
 import io.tablelog.cli.table.MaintainCommand;
+import io.tablelog.cli.table.MigrateCommand;
 import io.tablelog.cli.table.RepairCommand;
 import io.tablelog.cli.table.RestoreCommand;
 import io.tablelog.cli.table.TablesCommand;
@@ -96,6 +98,8 @@ public final class Main implements Invocation {
           DeleteCommand.class,
           OverwriteCommand.class,
           ImportCommand.class,
+          MigrateCommand.class,
+          AdoptCommand.class,
           QueryCommand.class,
           LookupCommand.class,
           TablesCommand.class,

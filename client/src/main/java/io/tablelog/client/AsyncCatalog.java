@@ -5,9 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.MapMaker;
 import io.tablelog.core.catalog.CatalogLog;
+import io.tablelog.core.cleanup.AdoptedFiles;
 import io.tablelog.core.cleanup.Cleaner;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
+import io.tablelog.core.cleanup.StepLimits;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.lease.HeldLease;
@@ -140,6 +142,16 @@ public final class AsyncCatalog {
 
   /** Loads a handle whose renewals and retries are timed by {@code handleScheduler}. */
   public CompletableFuture<AsyncTable> loadTable(String name, Scheduler handleScheduler) {
+    return loadTable(name, handleScheduler, /* acceptsLoading= */ false);
+  }
+
+  /** Also loads a table to which a migration has not added all files yet. */
+  CompletableFuture<AsyncTable> loadAnyTable(String name) {
+    return loadTable(name, scheduler, /* acceptsLoading= */ true);
+  }
+
+  private CompletableFuture<AsyncTable> loadTable(
+      String name, Scheduler handleScheduler, boolean acceptsLoading) {
     TableService service = createService(handleScheduler);
     return readHead(service, name)
         .thenApply(
@@ -147,6 +159,9 @@ public final class AsyncCatalog {
               if (!head.getExists()) {
                 recordVersion(name, head.getVersion());
                 throw createNotFoundException(name);
+              }
+              if (!acceptsLoading) {
+                MigrationStep.requireLoaded(name, head);
               }
               TableSession session =
                   createSession(
@@ -184,11 +199,12 @@ public final class AsyncCatalog {
   }
 
   public CompletableFuture<Committed> dropTable(String name) {
-    return loadTable(name).thenCompose(AsyncTable::dropTable);
+    return loadAnyTable(name).thenCompose(AsyncTable::dropTable);
   }
 
   /** Cleans the table of {@code engine}, and commits the decisions through this catalog. */
-  CompletableFuture<CleanupResult> cleanupTable(TableEngine engine, CleanupOptions options) {
+  CompletableFuture<CleanupResult> cleanupTable(
+      TableEngine engine, CleanupOptions options, AdoptedFiles adoptedFiles) {
     String name = engine.getName();
     TableService service = createService(scheduler);
     return Failures.callTranslated(
@@ -203,7 +219,15 @@ public final class AsyncCatalog {
                         requireAdminRight(name, head);
                       }
                       return retryDuringOutage(
-                          () -> Cleaner.runPass(engine, service, name, scheduler, options));
+                          () ->
+                              Cleaner.runPass(
+                                  engine,
+                                  service,
+                                  name,
+                                  scheduler,
+                                  options,
+                                  StepLimits.DEFAULT,
+                                  adoptedFiles));
                     }));
   }
 

@@ -186,6 +186,10 @@ final class BatchHistory {
         .thenCompose(
             timestamped -> {
               Entry entry = timestamped.getEntry();
+              if (entry.getData().hasSource()) {
+                // The source had the batch. Its operation is unknown, and no restore can undo it.
+                return completedFuture(new Committed(version, true));
+              }
               // The files of a creation follow its create entry.
               long dataVersion = entry.hasCreate() ? version + 1 : version;
               GroupMember original =

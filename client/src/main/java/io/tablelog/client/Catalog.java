@@ -146,7 +146,10 @@ public final class Catalog implements AutoCloseable {
    * @throws TableNotFoundException if the table was never created
    */
   public CleanupResult cleanupTable(String name, CleanupOptions options) {
-    return Blocking.awaitResult(catalog.cleanupTable(getEngine(name), options));
+    try (ExternalStores stores = new ExternalStores(environment)) {
+      return Blocking.awaitResult(
+          catalog.cleanupTable(getEngine(name), options, stores::deleteFiles));
+    }
   }
 
   /**

@@ -42,7 +42,7 @@ final class DefinitionChecks {
         .filter(
             field ->
                 current
-                    .findImportedFieldId(schema.getParentId(field.id()), field.name())
+                    .findFirstFieldId(schema.getParentId(field.id()), field.name())
                     .filter(firstId -> firstId != field.id())
                     .isPresent())
         .findFirst()

@@ -2,6 +2,7 @@ package io.tablelog.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Multimaps;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.runtime.HedgingObjectStore;
 import io.tablelog.core.runtime.SystemScheduler;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -59,6 +61,19 @@ public final class ExternalStores implements AutoCloseable {
         root ->
             new HedgingObjectStore(
                 ObjectStores.openStore(root, environment), SystemScheduler.getInstance()));
+  }
+
+  /** Deletes the files at the absolute {@code locations}, and ignores absent ones. */
+  public CompletableFuture<Void> deleteFiles(List<String> locations) {
+    return CompletableFuture.allOf(
+        Multimaps.index(locations, this::getStore).asMap().entrySet().stream()
+            .map(
+                group ->
+                    group
+                        .getKey()
+                        .deleteObjects(
+                            group.getValue().stream().map(ExternalStores::getKey).toList()))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   @Override

@@ -93,6 +93,10 @@ final class MemberOutcomes {
             BatchHistory.listBatches(entry), batch -> BatchId.fromMember(batch).withSourceId(""));
     long version = entry.getVersion();
     for (int index : indexes) {
+      if (entry.getData().hasSource()) {
+        duplicates.put(index, new Committed(version, true));
+        continue;
+      }
       BatchId batch = members.get(index).getBatch();
       GroupMember member = members.get(index).toProto();
       GroupMember original = requireNonNull(originals.get(batch.withSourceId("")));

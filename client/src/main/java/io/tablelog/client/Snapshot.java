@@ -6,6 +6,7 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.StatisticsSelection;
+import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.ReadResponse;
@@ -15,6 +16,7 @@ import io.tablelog.core.service.CancellableContext;
 import io.tablelog.core.service.RequestContext;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -165,6 +167,21 @@ public final class Snapshot {
                 TableSession.selectFiles(getVersion(), bound, statistics), RequestContext.NONE),
         page -> page.isLast() ? null : session.readPage(page.selectNextPage(), RequestContext.NONE),
         PlanPage::getFiles);
+  }
+
+  /** Returns the root of the Delta or Iceberg table that this one follows, until it is adopted. */
+  public Optional<String> findFollowedSource() {
+    return findSource()
+        .filter(source -> source.getPhase() != MigrationSource.Phase.ADOPTED)
+        .map(MigrationSource::getRoot);
+  }
+
+  Optional<MigrationSource> findSource() {
+    return description.hasSource() ? Optional.of(description.getSource()) : Optional.empty();
+  }
+
+  TableSession getSession() {
+    return session;
   }
 
   TableFormat getFormat() {

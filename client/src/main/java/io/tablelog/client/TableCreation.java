@@ -164,6 +164,12 @@ public final class TableCreation implements TableWrite {
     Blocking.awaitRelease(closeAsync());
   }
 
+  MigrationStep toMigrationStep() {
+    synchronized (commit) {
+      return new MigrationStep(session, commit, request.clone());
+    }
+  }
+
   private DataChange.Builder getChange() {
     return request.getRecordBuilder().getEntryBuilder().getDataBuilder();
   }

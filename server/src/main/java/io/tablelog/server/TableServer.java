@@ -304,7 +304,15 @@ public final class TableServer implements AutoCloseable {
     }
     CleanupSchedule schedule = settings.cleanup().get();
     CleanupScheduler cleanup =
-        new CleanupScheduler(pool, scheduler, address, getMembers(), schedule, retentions, metrics);
+        new CleanupScheduler(
+            pool,
+            scheduler,
+            address,
+            getMembers(),
+            schedule,
+            retentions,
+            metrics,
+            settings.environment());
     closeSteps.push(cleanup::close);
     return cleanup::computeLagSeconds;
   }

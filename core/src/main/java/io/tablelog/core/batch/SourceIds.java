@@ -6,10 +6,18 @@ import java.util.Optional;
 
 /** The rule that a retry of a batch has the source id of the original, if both have one. */
 public final class SourceIds {
+  /**
+   * That of a batch which an adopted Delta or Iceberg table had committed. It matches any other.
+   */
+  public static final String ADOPTED = "tablelog:adopted";
+
   private SourceIds() {}
 
   /** Returns the refusal of a request that repeats {@code original} with another source id. */
   public static Optional<Refusal> findMismatch(BatchRecord original, String sourceId) {
+    if (original.getSourceId().equals(ADOPTED)) {
+      return Optional.empty();
+    }
     if (sourceId.isEmpty()
         || original.getSourceId().isEmpty()
         || sourceId.equals(original.getSourceId())) {

@@ -65,7 +65,20 @@ public final class Cleaner {
       Scheduler scheduler,
       CleanupOptions options,
       StepLimits stepLimits) {
-    ObjectDeleter deleter = new ObjectDeleter(engine.getStore(), options.dryRun());
+    return runPass(
+        engine, committer, tableName, scheduler, options, stepLimits, AdoptedFiles.INACCESSIBLE);
+  }
+
+  /** Like the other forms, for a table that may have adopted files. */
+  public static CompletableFuture<CleanupResult> runPass(
+      TableEngine engine,
+      TableService committer,
+      String tableName,
+      Scheduler scheduler,
+      CleanupOptions options,
+      StepLimits stepLimits,
+      AdoptedFiles adoptedFiles) {
+    ObjectDeleter deleter = new ObjectDeleter(engine.getStore(), adoptedFiles, options.dryRun());
     CleanupContext context =
         new CleanupContext(engine, committer, tableName, scheduler, options, stepLimits, deleter);
     return attemptPass(context, 1);
@@ -85,7 +98,7 @@ public final class Cleaner {
             engine.getParts().getScheduler(),
             CleanupOptions.DEFAULT,
             StepLimits.DEFAULT,
-            new ObjectDeleter(engine.getStore(), false));
+            new ObjectDeleter(engine.getStore(), AdoptedFiles.INACCESSIBLE, false));
     return BacklogReader.openReader(engine, context.options())
         .thenApply(
             reader -> new Eraser(context, reader.schedule(), CleanupSnapshot.of(reader.head())))
@@ -169,7 +182,7 @@ public final class Cleaner {
         retained -> {
           context.deleter().countExpiredLeases(expiry.join().size());
           return createEraser(policy)
-              .eraseValues(hasSweptFully)
+              .eraseValues(hasSweptFully, retained.getVersion())
               .thenCompose(
                   isDone ->
                       isDone

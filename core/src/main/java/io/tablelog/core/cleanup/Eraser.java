@@ -49,6 +49,9 @@ final class Eraser {
   private CleanupSnapshot snapshot;
   private boolean isPreempted;
 
+  /** Redaction erases the paths of adopted files, so it must not precede their deletion. */
+  private long maxHorizonVersion = Long.MAX_VALUE;
+
   /** The lease of the baseline in which this pass has found damage, or 0. */
   private long damagedLeaseId;
 
@@ -64,8 +67,13 @@ final class Eraser {
   /**
    * Checks the baseline, and does the work that is due. Yields false if it stopped at the end of
    * its time slice.
+   *
+   * @param sweptVersion the files that entries up to this version removed have been deleted
    */
-  CompletableFuture<Boolean> eraseValues(boolean readsBaseline) {
+  CompletableFuture<Boolean> eraseValues(boolean readsBaseline, long sweptVersion) {
+    if (snapshot.state().getHeader().getSourcesCount() > 0) {
+      maxHorizonVersion = sweptVersion;
+    }
     if (context.options().dryRun() || !snapshot.state().getHeader().hasErasure()) {
       return completedFuture(true);
     }
@@ -173,7 +181,8 @@ final class Eraser {
     if (erasure.getErasableSequence() <= erasedSequence || !(isRepair || isRoundOver())) {
       return completedFuture(Optional.empty());
     }
-    long oldestVersion = Math.max(1, snapshot.retention().getVersion());
+    long oldestVersion =
+        Math.max(1, Math.min(maxHorizonVersion, snapshot.retention().getVersion()));
     return LogSearch.findVersion(log, horizonLimit, oldestVersion + 1)
         .thenCompose(
             next ->

@@ -1,6 +1,7 @@
 package io.tablelog.core.cleanup;
 
 import com.google.common.collect.Lists;
+import io.tablelog.core.file.Upload;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** Deletes and counts the garbage of one pass. In a dry run it only counts. Thread-safe. */
@@ -28,6 +30,7 @@ final class ObjectDeleter {
       Pattern.compile(".*/[0-9a-f]{16}([0-9a-f]{6})?(\\.[^/]*)?");
 
   private final ObjectStore store;
+  private final AdoptedFiles adoptedFiles;
   private final boolean dryRun;
   private final long[] counts = new long[Kind.values().length];
   private final List<String> sampleKeys = new ArrayList<>();
@@ -38,7 +41,8 @@ final class ObjectDeleter {
   private long byteCount;
   private long expiredLeaseCount;
 
-  ObjectDeleter(ObjectStore store, boolean dryRun) {
+  ObjectDeleter(ObjectStore store, AdoptedFiles adoptedFiles, boolean dryRun) {
+    this.adoptedFiles = adoptedFiles;
     this.store = store;
     this.dryRun = dryRun;
   }
@@ -52,13 +56,29 @@ final class ObjectDeleter {
     return deleteObjects(Kind.ORPHAN, byteCountsByKey);
   }
 
+  /** Deletes files that the table owns, each of which is leased or adopted. */
+  CompletableFuture<Void> deleteRemovedFiles(Map<String, Long> byteCountsByPath) {
+    Map<String, Long> leased = new LinkedHashMap<>();
+    Map<String, Long> adopted = new LinkedHashMap<>();
+    byteCountsByPath.forEach(
+        (path, size) -> (Upload.parseKey(path).isPresent() ? leased : adopted).put(path, size));
+    return deleteObjects(Kind.REMOVED_FILE, leased)
+        .thenCompose(
+            unused -> deleteInBatches(Kind.REMOVED_FILE, adopted, adoptedFiles::deleteFiles));
+  }
+
   CompletableFuture<Void> deleteObjects(Kind kind, Map<String, Long> byteCountsByKey) {
+    return deleteInBatches(kind, byteCountsByKey, store::deleteObjects);
+  }
+
+  private CompletableFuture<Void> deleteInBatches(
+      Kind kind,
+      Map<String, Long> byteCountsByKey,
+      Function<List<String>, CompletableFuture<Void>> deleteBatch) {
     byteCountsByKey.forEach((key, size) -> countObject(kind, key, size));
     List<String> keys = dryRun ? List.of() : List.copyOf(byteCountsByKey.keySet());
     return Futures.mapConcurrently(
-            Lists.partition(keys, KEYS_PER_REQUEST),
-            CleanupContext.CONCURRENCY,
-            store::deleteObjects)
+            Lists.partition(keys, KEYS_PER_REQUEST), CleanupContext.CONCURRENCY, deleteBatch)
         .thenAccept(unused -> {});
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Maps;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
+import io.tablelog.core.file.FileOwnership;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
@@ -107,7 +108,7 @@ final class RemovedFiles {
         .thenRun(
             () ->
                 objects.stream()
-                    .filter(object -> isOwned(object.key()))
+                    .filter(object -> Upload.parseKey(object.key()).isPresent())
                     .forEach(
                         object ->
                             removalsByPath.put(
@@ -139,11 +140,11 @@ final class RemovedFiles {
   private void addFile(
       DataFile removed, long version, Set<String> addedPaths, Set<DeletionVector.Part> keptParts) {
     String path = removed.getPhysicalPath();
-    if (!addedPaths.contains(path) && isOwned(path)) {
+    if (!addedPaths.contains(path) && isOwned(path, version)) {
       removalsByPath.put(path, new Removal(version, removed.getByteCount(), /* isVector= */ false));
     }
     for (DeletionVector.Part part : removed.listVectorParts()) {
-      if (isOwned(part.path()) && !keptParts.contains(part)) {
+      if (isOwned(part.path(), version) && !keptParts.contains(part)) {
         removalsByPath.put(
             part.path(), new Removal(version, part.byteCount(), /* isVector= */ true));
       }
@@ -175,8 +176,29 @@ final class RemovedFiles {
         .engine()
         .getLog()
         .readFile(sequence)
+        .thenApply(this::excludeBeforeRedaction)
         .thenCompose(
             file -> CleanupContext.runInOrder(listRestores(file), this::excludeAddedFiles));
+  }
+
+  /**
+   * A redacted restore no longer names the adopted files that it added again. The pass that
+   * redacted it had deleted all garbage before it.
+   */
+  private LogFile excludeBeforeRedaction(LogFile restore) {
+    if (restore.body().hasRedaction()) {
+      removalsByPath
+          .entrySet()
+          .removeIf(
+              removal ->
+                  removal.getValue().version() <= restore.body().getVersion()
+                      && FileOwnership.classifyPath(
+                              removal.getKey(),
+                              removal.getValue().version(),
+                              snapshot.state().getHeader())
+                          == FileOwnership.ADOPTED);
+    }
+    return restore;
   }
 
   private CompletableFuture<Void> excludeAddedFiles(Entry restore) {
@@ -195,8 +217,9 @@ final class RemovedFiles {
    * Cleanup deletes a table-owned {@code path} even if its lease is open, because its upload cannot
    * be committed again.
    */
-  private static boolean isOwned(String path) {
-    return Upload.parseKey(path).isPresent();
+  private boolean isOwned(String path, long version) {
+    return FileOwnership.classifyPath(path, version, snapshot.state().getHeader())
+        != FileOwnership.EXTERNAL;
   }
 
   private static List<Entry> listRestores(LogFile file) {

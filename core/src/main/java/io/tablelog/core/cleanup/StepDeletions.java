@@ -58,7 +58,7 @@ final class StepDeletions {
     long startNanos = getNanoTime();
     return context
         .deleter()
-        .deleteObjects(ObjectDeleter.Kind.REMOVED_FILE, byteCountsByKey)
+        .deleteRemovedFiles(byteCountsByKey)
         .thenCompose(unused -> through.equals(end) ? completedFuture(false) : isRecorded(through))
         .thenAccept(
             isOvertaken ->

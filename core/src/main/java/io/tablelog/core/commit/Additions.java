@@ -126,6 +126,10 @@ final class Additions {
     // HistoryChecker compares a restore's files with those of the restored version.
     if (change.getKind() == DataChange.Kind.RESTORE) {
       replacedFileCount += replaced == null ? 0 : 1;
+    } else if (change.hasSource()) {
+      // A source's rollback can shrink a vector, so the file is added anew.
+      replacedFileCount += replaced == null ? 0 : 1;
+      addNewFile(file, path);
     } else if (replaced != null && changesAttributes(file, replaced)) {
       replacedFileCount++;
       replaceFile(file, replaced);
@@ -181,8 +185,15 @@ final class Additions {
         !file.hasLineage() && file.getAttributes().partitionSpecId() == 0,
         "%s is a new file, so a deletion vector is the only attribute that it may have",
         file);
-    // An import may also add uploaded files, which are copies of files in its location.
-    if (change.getKind() == DataChange.Kind.IMPORT && file.findUpload() == null) {
+    if (change.hasSource()) {
+      requireCondition(
+          (path.startsWith("/") || path.contains("://"))
+              && !path.contains("/../")
+              && Upload.parseKey(path).isEmpty(),
+          "path=%s of a migrated file must be a normalized absolute path or URI",
+          path);
+    } else if (change.getKind() == DataChange.Kind.IMPORT && file.findUpload() == null) {
+      // An import may also add uploaded files, which are copies of files in its location.
       requireCondition(
           ImportLocations.containsPath(change.getImportLocation(), path) && !path.contains("/../"),
           "path=%s is outside importLocation=%s",

@@ -14,6 +14,7 @@ import io.tablelog.core.log.LogSearch;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.Creation;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.state.MigrationSources;
 import io.tablelog.core.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,12 @@ public final class CompoundCommits {
   public static CompletableFuture<Void> requireComplete(
       TableHeader target, TableState head, LogReader log) {
     long version = target.getVersion();
+    if (MigrationSources.isLoading(target) && !MigrationSources.isLoading(head.getHeader())) {
+      throw new ServiceException(
+          ServiceException.Code.VERSION_UNAVAILABLE,
+          "version=%d is not available, because its migration had not added all files yet"
+              .formatted(version));
+    }
     if (version != target.getIncarnation()) {
       return completedFuture(null);
     }

@@ -15,6 +15,7 @@ import io.tablelog.core.message.MemberRefusal;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.EntryBatches;
+import io.tablelog.core.state.MigrationSources;
 import io.tablelog.core.state.StateTransition;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -113,7 +114,8 @@ final class GroupCheck {
 
   private MemberRefusal.@Nullable Builder checkMember(GroupMember member, BatchKey key) {
     RequestValidator.validateMember(member);
-    BatchRecord original = findCommittedBatch(key);
+    BatchRecord adopted = MigrationSources.findAdoptedBatch(key, state.getHeader());
+    BatchRecord original = adopted != null ? adopted : findCommittedBatch(key);
     if (original != null) {
       hasCommittedMember = true;
       return SourceIds.findMismatch(original, member.getSourceId())
@@ -172,6 +174,12 @@ final class GroupCheck {
 
   private @Nullable Refusal checkCommittedPredecessor(BatchKey key, Predecessor predecessor) {
     BatchRecord highest = findHighestBatch(key);
+    if (highest == null) {
+      long position = MigrationSources.getStreamPosition(key, state.getHeader());
+      highest =
+          MigrationSources.findAdoptedBatch(
+              key.toBuilder().setBatchNumber(position).build(), state.getHeader());
+    }
     if (highest != null) {
       maxPredecessorVersion = Math.max(maxPredecessorVersion, highest.getVersion());
     }

@@ -1,5 +1,6 @@
 package io.tablelog.core.commit;
 
+import io.tablelog.core.batch.SourceIds;
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.Predecessor;
@@ -18,6 +19,9 @@ final class Predecessors {
     String highestSourceId = highest == null ? "" : highest.getSourceId();
     if (highestNumber == expected.getBatchNumber()
         && highestSourceId.equals(expected.getSourceId())) {
+      return null;
+    }
+    if (highestNumber == expected.getBatchNumber() && highestSourceId.equals(SourceIds.ADOPTED)) {
       return null;
     }
     return Refusals.createRefusal(

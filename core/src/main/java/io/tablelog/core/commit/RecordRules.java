@@ -43,20 +43,42 @@ final class RecordRules {
     Refusal refusal =
         request.hasCreation()
             ? checkCreation(request.getCreation(), commit, state)
-            : checkRecord(commit, state, headSequence);
+            : isAlteringStep(request)
+                ? checkAlteringStep(request, commit, state)
+                : checkRecord(commit, state, headSequence);
     if (refusal == null) {
       refusal = ErasureRules.checkReadVersion(request, commit, state.getHeader());
     }
     if (refusal == null) {
       refusal = commit.readSet().checkStatisticsRetention(state.getHeader());
     }
+    if (refusal == null) {
+      refusal = MigrationRules.checkEntry(request, commit, state.getHeader());
+    }
     return refusal != null ? refusal : checkDefinition(request, state.getHeader());
+  }
+
+  private static boolean isAlteringStep(CommitRequest request) {
+    return request.hasAlteration() && request.getRecord().getEntry().getData().hasSource();
+  }
+
+  /** A step of a migration may add files of a specification that its own alteration adds. */
+  private static @Nullable Refusal checkAlteringStep(
+      CommitRequest request, LoadedCommit commit, StateTransition state) {
+    Refusal dropped =
+        checkIncarnation(CompoundCommits.getReadIncarnation(request), state.getHeader());
+    return dropped != null
+        ? dropped
+        : checkDataChange(commit, request.getAlteration().getDefinition(), state);
   }
 
   /** A definition version never returns, so these refusals hold for every copy of the request. */
   private static @Nullable Refusal checkDefinition(
       CommitRequest request, TableHeaderOrBuilder header) {
-    Refusal refusal = request.hasAlteration() ? checkAlter(request.getAlteration(), header) : null;
+    Refusal refusal =
+        request.hasAlteration()
+            ? checkAlter(request.getAlteration(), header, isAlteringStep(request))
+            : null;
     if (refusal != null || !request.hasRequiredDefinitionVersion()) {
       return refusal;
     }
@@ -168,7 +190,7 @@ final class RecordRules {
       return dropped;
     }
     return entry.hasAlter()
-        ? checkAlter(entry.getAlter(), header)
+        ? checkAlter(entry.getAlter(), header, /* followsSource= */ false)
         : checkDataChange(commit, header.getDefinition(), state);
   }
 
@@ -200,14 +222,16 @@ final class RecordRules {
             .build();
   }
 
-  private static @Nullable Refusal checkAlter(AlterTable alter, TableHeaderOrBuilder header) {
+  private static @Nullable Refusal checkAlter(
+      AlterTable alter, TableHeaderOrBuilder header, boolean followsSource) {
     Refusal refusal =
         checkDefinitionVersion(alter.getBaseDefinitionVersion(), Reason.CONFLICT, header);
     if (refusal != null) {
       return refusal;
     }
     TableDefinitionCodec.decodeDefinition(alter.getDefinition())
-        .checkEvolutionFrom(TableDefinitionCodec.decodeDefinition(header.getDefinition()));
+        .checkEvolutionFrom(
+            TableDefinitionCodec.decodeDefinition(header.getDefinition()), followsSource);
     return null;
   }
 
@@ -250,7 +274,7 @@ final class RecordRules {
     KeyRules.checkAddedFiles(commit, definition);
     // The imports of a replaced table do not count.
     boolean extendsTable = commit.record().getEntry().getBatch().getIncarnation() != 0;
-    return change.getKind() == DataChange.Kind.IMPORT && extendsTable
+    return change.getKind() == DataChange.Kind.IMPORT && extendsTable && !change.hasSource()
         ? checkImport(change.getImportLocation(), header)
         : null;
   }

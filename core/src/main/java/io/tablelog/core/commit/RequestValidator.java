@@ -212,6 +212,9 @@ final class RequestValidator {
   private static void validateDataChange(DataChange change) {
     validateFileSets(change);
     validateLength("importLocation", change.getImportLocation());
+    if (change.hasSource()) {
+      MigrationRules.validateStep(change);
+    }
     switch (change.getKind()) {
       case COMPACTION ->
           requireCondition(

@@ -35,6 +35,7 @@ import io.tablelog.core.state.ControlState;
 import io.tablelog.core.state.EntryBatches;
 import io.tablelog.core.state.LeaseHolders;
 import io.tablelog.core.state.LeaseIds;
+import io.tablelog.core.state.MigrationSources;
 import io.tablelog.core.state.StateTransition;
 import io.tablelog.core.state.TableState;
 import java.time.Duration;
@@ -215,6 +216,12 @@ final class Round {
     BatchRecord original = status.original();
     for (BatchKey key : keys) {
       original = original != null ? original : acceptedBatches.findBatch(key);
+    }
+    for (BatchKey key : keys) {
+      original =
+          original != null
+              ? original
+              : MigrationSources.findAdoptedBatch(key, transition.getHeader());
     }
     return original == null
         ? null

@@ -4,10 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
+import io.tablelog.core.format.StreamPosition;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.state.BatchScopes;
+import io.tablelog.core.state.MigrationSources;
 import io.tablelog.core.state.TableState;
 import io.tablelog.storage.ObjectKeys;
 import java.util.List;
@@ -53,8 +55,14 @@ final class BatchReader {
         .lookUpBatch(key)
         .thenAccept(
             stored -> {
-              BatchRecord found = stored.record();
-              long maximumBatchNumber = stored.getMaximumBatchNumber();
+              BatchRecord found =
+                  stored.record() != null
+                      ? stored.record()
+                      : MigrationSources.findAdoptedBatch(key, state.getHeader());
+              long maximumBatchNumber =
+                  Math.max(
+                      stored.getMaximumBatchNumber(),
+                      MigrationSources.getStreamPosition(key, state.getHeader()));
               for (BatchRecord recent : state.tail().listBatchesAfter(0)) {
                 BatchKey recentKey = recent.getKey();
                 if (recentKey.getIncarnation() == key.getIncarnation()
@@ -72,6 +80,10 @@ final class BatchReader {
 
   private static CompletableFuture<List<String>> listPrecedingWriters(
       TableState state, BatchKey key) {
+    Stream<String> adopted =
+        MigrationSources.getBatchSource(key, state.getHeader()).getStreamPositionsList().stream()
+            .map(StreamPosition::getWriterId)
+            .filter(writerId -> ObjectKeys.ORDER.compare(writerId, key.getWriterId()) < 0);
     Stream<String> recent =
         state.tail().listBatchesAfter(0).stream()
             .map(BatchRecord::getKey)
@@ -84,7 +96,7 @@ final class BatchReader {
         .listPrecedingWriters(key, MAX_WRITER_COUNT)
         .thenApply(
             stored ->
-                Stream.concat(stored.stream(), recent)
+                Stream.concat(stored.stream(), Stream.concat(adopted, recent))
                     .distinct()
                     .sorted(ObjectKeys.ORDER.reversed())
                     .limit(MAX_WRITER_COUNT)

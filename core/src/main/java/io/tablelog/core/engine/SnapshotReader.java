@@ -23,6 +23,7 @@ import io.tablelog.core.message.StatisticsLookup;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.LeaseIds;
+import io.tablelog.core.state.MigrationSources;
 import io.tablelog.core.state.TableState;
 import io.tablelog.core.state.TableVersion;
 import io.tablelog.storage.StorageException;
@@ -216,6 +217,13 @@ final class SnapshotReader {
             .setRowCount(header.getRowCount())
             .setDeletedRowCount(header.getDeletedRowCount())
             .setByteCount(header.getByteCount());
+    MigrationSources.findSource(header)
+        .map(
+            source ->
+                request.getIncludesStreamPositions()
+                    ? source
+                    : source.toBuilder().clearStreamPositions().build())
+        .ifPresent(response::setSource);
     if (header.hasDefinition()
         && header.getDefinitionVersion() != request.getKnownDefinitionVersion()) {
       response.setDefinition(header.getDefinition());

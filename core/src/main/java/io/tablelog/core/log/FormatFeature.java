@@ -20,6 +20,7 @@ public enum FormatFeature {
   REQUIRED_BATCH_IDS("required-batch-ids", Scope.WRITER),
   PARTITION_TRANSFORMS("partition-transforms", Scope.APPENDER),
   PARTITION_EVOLUTION("partition-evolution", Scope.APPENDER),
+  MIGRATION("migration", Scope.APPENDER),
   BATCH_GROUPS("batch-groups", Scope.READER);
 
   /** What a process cannot do without the feature. Each scope includes the earlier ones. */
@@ -51,6 +52,7 @@ public enum FormatFeature {
   @SuppressWarnings("UnusedVariable")
   private boolean isUsedBy(Entry entry, TableDefinitionProto definition) {
     return switch (this) {
+      case MIGRATION -> entry.getData().hasSource();
       case PRIMARY_KEYS -> definition.hasPrimaryKey();
       // The client declares it, and the committer checks that against the file list.
       case VECTOR_PARTS -> false;

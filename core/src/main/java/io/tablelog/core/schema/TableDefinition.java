@@ -153,6 +153,38 @@ public final class TableDefinition implements Serializable {
     return lastFieldId;
   }
 
+  /** Returns this definition with the ids up to {@code fieldId} in use. Internal to migration. */
+  public TableDefinition withLastFieldId(int fieldId) {
+    return new TableDefinition(
+        schema, partitioning, Math.max(lastFieldId, fieldId), properties, retiredNames, primaryKey);
+  }
+
+  /**
+   * Returns this definition with the only names under which files without field ids store each
+   * field. Internal to migration.
+   */
+  public TableDefinition withPhysicalNames(Map<Integer, List<String>> namesByFieldId) {
+    List<RetiredName> names = new ArrayList<>();
+    for (int fieldId : schema.getFieldsById().keySet()) {
+      int parentId = schema.getParentId(fieldId);
+      for (String name : namesByFieldId.getOrDefault(fieldId, List.of())) {
+        checkArgument(
+            names.stream()
+                .noneMatch(
+                    other -> other.fieldId() != fieldId && other.matchesName(parentId, name)),
+            "Two fields have the physical name '%s' (names ignore case)",
+            name);
+        names.add(new RetiredName(parentId, name, fieldId, /* isPhysical= */ true));
+      }
+    }
+    return new TableDefinition(schema, partitioning, lastFieldId, properties, names, primaryKey);
+  }
+
+  /** Physical names precede all others. */
+  private boolean hasPhysicalNames() {
+    return !retiredNames.isEmpty() && retiredNames.get(0).isPhysical();
+  }
+
   List<RetiredName> getRetiredNames() {
     return retiredNames;
   }
@@ -173,15 +205,26 @@ public final class TableDefinition implements Serializable {
    * Returns the id of the field that a column called {@code name} holds in a file without field
    * ids: the first field that ever had this name under {@code parentFieldId} ({@link
    * Schema#ROOT_ID} for a column). The field may have been dropped. Later changes never alter an
-   * answer that is present.
+   * answer that is present. A table with {@linkplain #withPhysicalNames physical names} uses only
+   * those.
    */
   public Optional<Integer> findImportedFieldId(int parentFieldId, String name) {
+    return hasPhysicalNames()
+        ? retiredNames.stream()
+            .filter(retired -> retired.isPhysical() && retired.matchesName(parentFieldId, name))
+            .map(RetiredName::fieldId)
+            .findFirst()
+        : findFirstFieldId(parentFieldId, name);
+  }
+
+  /** Returns the id of the first field that had {@code name} in the table's own schema. */
+  public Optional<Integer> findFirstFieldId(int parentFieldId, String name) {
     List<Field> siblings =
         parentFieldId == Schema.ROOT_ID
             ? schema.getFields()
             : schema.findField(parentFieldId).map(f -> f.type().getChildren()).orElse(List.of());
     return retiredNames.stream()
-        .filter(retired -> retired.matchesName(parentFieldId, name))
+        .filter(retired -> !retired.isPhysical() && retired.matchesName(parentFieldId, name))
         .map(RetiredName::fieldId)
         .findFirst()
         .or(() -> Field.findByName(siblings, name).map(Field::id));
@@ -189,6 +232,12 @@ public final class TableDefinition implements Serializable {
 
   /** Returns the names that {@link #findImportedFieldId} maps to a field: its name mapping. */
   public List<String> getImportedNames(int fieldId) {
+    if (hasPhysicalNames()) {
+      return retiredNames.stream()
+          .filter(retired -> retired.isPhysical() && retired.fieldId() == fieldId)
+          .map(RetiredName::name)
+          .toList();
+    }
     List<String> names = new ArrayList<>();
     retiredNames.stream().filter(r -> r.fieldId() == fieldId).forEach(r -> names.add(r.name()));
     String name = schema.getField(fieldId).name();
@@ -260,7 +309,7 @@ public final class TableDefinition implements Serializable {
       boolean keepsName =
           newSchema.findField(field.id()).filter(f -> f.name().equals(field.name())).isPresent();
       if (!keepsName && !isRetired(names, parentId, field.name())) {
-        names.add(new RetiredName(parentId, field.name(), field.id()));
+        names.add(new RetiredName(parentId, field.name(), field.id(), /* isPhysical= */ false));
       }
     }
     TableDefinition result =
@@ -276,7 +325,8 @@ public final class TableDefinition implements Serializable {
   }
 
   private static boolean isRetired(List<RetiredName> names, int parentId, String name) {
-    return names.stream().anyMatch(retired -> retired.matchesName(parentId, name));
+    return names.stream()
+        .anyMatch(retired -> !retired.isPhysical() && retired.matchesName(parentId, name));
   }
 
   /**
@@ -285,18 +335,29 @@ public final class TableDefinition implements Serializable {
    * @throws IllegalArgumentException if no sequence of changes leads from {@code previous} to this
    */
   public void checkEvolutionFrom(TableDefinition previous) {
+    checkEvolutionFrom(previous, /* followsSource= */ false);
+  }
+
+  /**
+   * Like the other form.
+   *
+   * @param followsSource whether the source of a migration assigns the field ids and physical names
+   */
+  public void checkEvolutionFrom(TableDefinition previous, boolean followsSource) {
     checkArgument(
         Collections.indexOfSubList(partitioning.specs(), previous.partitioning.specs()) == 0,
         "The partitioning cannot change without keeping its earlier specifications");
     checkArgument(lastFieldId >= previous.lastFieldId, "lastFieldId cannot decrease");
     checkArgument(
-        Collections.indexOfSubList(retiredNames, previous.retiredNames) == 0,
+        followsSource || Collections.indexOfSubList(retiredNames, previous.retiredNames) == 0,
         "The record of renamed and dropped fields cannot shrink");
     for (Field field : schema.getFieldsById().values()) {
       int parentId = schema.getParentId(field.id());
-      if (field.id() > previous.lastFieldId) {
+      if (followsSource
+          ? previous.schema.findField(field.id()).isEmpty()
+          : field.id() > previous.lastFieldId) {
         checkArgument(
-            field.nullable() || parentId > previous.lastFieldId,
+            followsSource || field.nullable() || parentId > previous.lastFieldId,
             "New field '%s' must be nullable",
             field.name());
       } else {

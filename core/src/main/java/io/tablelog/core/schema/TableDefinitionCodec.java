@@ -26,6 +26,7 @@ public final class TableDefinitionCodec {
           RetiredNameProto.newBuilder()
               .setParentFieldId(retired.parentFieldId())
               .setName(retired.name())
+              .setIsPhysical(retired.isPhysical())
               .setFieldId(retired.fieldId()));
     }
     definition.findPrimaryKey().ifPresent(key -> proto.setPrimaryKey(key.toProto()));
@@ -43,7 +44,12 @@ public final class TableDefinitionCodec {
         properties,
         proto.getRetiredNamesList().stream()
             .map(
-                name -> new RetiredName(name.getParentFieldId(), name.getName(), name.getFieldId()))
+                name ->
+                    new RetiredName(
+                        name.getParentFieldId(),
+                        name.getName(),
+                        name.getFieldId(),
+                        name.getIsPhysical()))
             .toList(),
         proto.hasPrimaryKey() ? PrimaryKey.fromProto(proto.getPrimaryKey()) : null);
   }

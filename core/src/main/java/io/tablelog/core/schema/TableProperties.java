@@ -129,7 +129,7 @@ public final class TableProperties {
   }
 
   /** Returns the properties with the names that their columns have in {@code schema}, if any. */
-  static Map<String, String> updateColumnNames(TableDefinition definition, Schema schema) {
+  public static Map<String, String> updateColumnNames(TableDefinition definition, Schema schema) {
     Map<String, String> properties = new HashMap<>(definition.getProperties());
     for (String key : COLUMN_LIST_KEYS) {
       List<Field> columns = listColumns(definition, key);

@@ -23,12 +23,17 @@ public record TableVersion(TableHeader header, FileIndex files) {
     for (BatchRecord batch : EntryBatches.listRecords(entry, header)) {
       header.setBatchDigest(header.getBatchDigest() + BatchRuns.hashRecord(batch));
     }
+    if (entry.hasDrop()) {
+      MigrationSources.removeUnadoptedSource(header);
+    }
     switch (entry.getChangeCase()) {
       case DATA -> {
         addToTotals(header, entry.getData().getAdded(), 1);
         addToTotals(header, entry.getData().getRemoved(), -1);
         header.setNextRowId(header.getNextRowId() + entry.getData().getAssignedRowIdCount());
-        if (entry.getData().getKind() == DataChange.Kind.IMPORT) {
+        if (entry.getData().hasSource()) {
+          MigrationSources.applyStep(header, entry.getData().getSource());
+        } else if (entry.getData().getKind() == DataChange.Kind.IMPORT) {
           header.addImportLocations(entry.getData().getImportLocation());
         }
       }

@@ -3,9 +3,11 @@ package io.tablelog.server.maintenance;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
+import io.tablelog.client.ExternalStores;
 import io.tablelog.core.cleanup.Cleaner;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
+import io.tablelog.core.cleanup.StepLimits;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.routing.ServerRanking;
@@ -58,6 +60,7 @@ public final class CleanupScheduler implements AutoCloseable {
   }
 
   private final EnginePool pool;
+  private final ExternalStores externalStores;
   private final Scheduler scheduler;
   private final String address;
   private final List<String> members;
@@ -80,7 +83,9 @@ public final class CleanupScheduler implements AutoCloseable {
       List<String> members,
       CleanupSchedule schedule,
       MemberRetentions memberRetentions,
-      ServerMetrics metrics) {
+      ServerMetrics metrics,
+      Map<String, String> environment) {
+    this.externalStores = new ExternalStores(environment);
     this.pool = pool;
     this.scheduler = scheduler;
     this.address = address;
@@ -128,6 +133,7 @@ public final class CleanupScheduler implements AutoCloseable {
 
   @Override
   public void close() {
+    externalStores.close();
     task.close();
     recorder.ifPresent(RetentionRecorder::close);
   }
@@ -247,7 +253,15 @@ public final class CleanupScheduler implements AutoCloseable {
         memberRetentions
             .applyLongestRetention(options.withFullSweep(fullSweep))
             .thenCompose(
-                applied -> Cleaner.runPass(engine, pool, engine.getName(), scheduler, applied))
+                applied ->
+                    Cleaner.runPass(
+                        engine,
+                        pool,
+                        engine.getName(),
+                        scheduler,
+                        applied,
+                        StepLimits.DEFAULT,
+                        externalStores::deleteFiles))
             .thenApply(CleanupResult::countDeletedObjects);
     // The backlog matters most while passes fail.
     return deletedCount

@@ -17,6 +17,7 @@ import io.tablelog.storage.MemoryObjectStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -55,7 +56,8 @@ class CleanupSchedulerTest {
             List.of("server"),
             CleanupSchedule.DEFAULT,
             new MemberRetentions(store, scheduler, "server", List.of("server"), Optional.empty()),
-            new ServerMetrics(scheduler));
+            new ServerMetrics(scheduler),
+            Map.of());
     try {
       String orphanKey = writeOrphan(allocator);
       wallTime = weeklyTime.minus(Duration.ofDays(1));
@@ -95,7 +97,8 @@ class CleanupSchedulerTest {
             members,
             CleanupSchedule.DEFAULT,
             new MemberRetentions(store, scheduler, members.get(1), members, Optional.empty()),
-            new ServerMetrics(scheduler));
+            new ServerMetrics(scheduler),
+            Map.of());
     try {
       wallTime = weeklyTime;
       while (store.headObject(orphanKey).join().isPresent()) {

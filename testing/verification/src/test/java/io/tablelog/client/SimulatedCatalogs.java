@@ -1,5 +1,6 @@
 package io.tablelog.client;
 
+import io.tablelog.core.cleanup.AdoptedFiles;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.engine.TableEngine;
@@ -33,6 +34,6 @@ public final class SimulatedCatalogs {
 
   public static CompletableFuture<CleanupResult> cleanupTable(
       AsyncCatalog catalog, TableEngine engine, CleanupOptions options) {
-    return catalog.cleanupTable(engine, options);
+    return catalog.cleanupTable(engine, options, AdoptedFiles.INACCESSIBLE);
   }
 }

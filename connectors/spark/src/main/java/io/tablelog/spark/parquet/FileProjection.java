@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.parquet.format.RowLineage;
 import io.tablelog.spark.convert.HiddenColumn;
 import java.util.HashMap;
 import java.util.List;
@@ -59,6 +60,11 @@ final class FileProjection {
         indexNames(child.asGroupType());
       }
     }
+  }
+
+  /** Ignores the row ids that a migrated file stores, which are those of its former table. */
+  void ignoreStoredRowIds() {
+    namesById.remove(RowLineage.ROW_ID.id());
   }
 
   /** Returns the file's name for a column, or empty if the file does not have the column. */

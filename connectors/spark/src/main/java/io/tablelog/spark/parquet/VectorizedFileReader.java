@@ -1,5 +1,6 @@
 package io.tablelog.spark.parquet;
 
+import io.tablelog.client.ExternalStores;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.Field;
@@ -83,6 +84,9 @@ public final class VectorizedFileReader {
             fileSchema,
             file.hasFieldIds(),
             configuration);
+    if (file.hasLineage() && ExternalStores.isAbsolute(file.getPhysicalPath())) {
+      projection.ignoreStoredRowIds();
+    }
     configuration.setBoolean(SQLConf.CASE_SENSITIVE().key(), projection.isCaseSensitive());
     configuration.set(ParquetInputFormat.READ_SUPPORT_CLASS, ParquetReadSupport.class.getName());
     configuration.set(

@@ -9,6 +9,7 @@ import io.tablelog.client.BatchId;
 import io.tablelog.client.Committed;
 import io.tablelog.client.CommittedBatch;
 import io.tablelog.client.Table;
+import io.tablelog.core.batch.SourceIds;
 import io.tablelog.jobs.DefaultStream;
 import java.time.Duration;
 import java.time.Instant;
@@ -108,11 +109,14 @@ record MicroBatch(
   /** Returns whether an earlier attempt of this micro-batch made the commit {@code original}. */
   boolean madeCommit(Table table, CommittedBatch original) {
     String sourceId = original.batch().sourceId();
-    if (!sourceId.isEmpty() && !sourceId.equals(offsetHash)) {
+    if (!sourceId.isEmpty()
+        && !sourceId.equals(offsetHash)
+        && !sourceId.equals(SourceIds.ADOPTED)) {
       return sourceId.equals(getSourceId());
     }
-    // The first release stored only the offsets' hash, and nothing in foreachBatch. Such a commit
-    // is from this micro-batch only if the micro-batch was planned before it.
+    // The first release stored only the offsets' hash, and nothing in foreachBatch. An adopted
+    // table stored nothing. Such a commit is from this micro-batch only if that was planned before
+    // it.
     Instant commitTime = table.readCommitTime(original);
     // Any batch job can have made a commit without a source id, so that case tolerates no skew.
     return sourceId.isEmpty()

@@ -232,7 +232,8 @@ public final class FileInspector {
     }
   }
 
-  private static boolean isReadableAs(ParquetField stored, Type storedType, Type type) {
+  /** Returns whether every engine reads the scalar {@code stored} as {@code type}. */
+  public static boolean isReadableAs(ParquetField stored, Type storedType, Type type) {
     // INT96 does not say whether it has a time zone; a timestamp without one is read as UTC.
     boolean int96 = stored.element().getType() == org.apache.parquet.format.Type.INT96;
     return storedType.equals(type)

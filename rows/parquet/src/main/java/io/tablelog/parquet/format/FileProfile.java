@@ -36,7 +36,9 @@ public record FileProfile(Map<Defect, String> columnsByDefect) {
      */
     NEGATIVE_ZERO("a row group whose zeros are all -0.0"),
     /** The reader joins the lists of adjacent rows. Only earlier releases imported such files. */
-    TWO_LEVEL_LIST("two-level lists");
+    TWO_LEVEL_LIST("two-level lists"),
+    /** The reader misses the column. Delta's column mapping writes such files. */
+    UNNUMBERED_ELEMENTS("a field id, but list or map elements without one");
 
     private final String description;
 
@@ -46,7 +48,7 @@ public record FileProfile(Map<Defect, String> columnsByDefect) {
 
     /** Returns whether a reader that skips no row group returns the right rows. */
     public boolean affectsOnlyFilters() {
-      return this != TWO_LEVEL_LIST;
+      return this != TWO_LEVEL_LIST && this != UNNUMBERED_ELEMENTS;
     }
   }
 
@@ -92,6 +94,9 @@ public record FileProfile(Map<Defect, String> columnsByDefect) {
     footer.getRoot().children().stream()
         .filter(FileProfile::hasTwoLevelList)
         .forEach(column -> columns.putIfAbsent(Defect.TWO_LEVEL_LIST, column.getName()));
+    footer.getRoot().children().stream()
+        .filter(FileProfile::hasUnnumberedElements)
+        .forEach(column -> columns.putIfAbsent(Defect.UNNUMBERED_ELEMENTS, column.getName()));
     FileRules.applyRule(
         footer,
         (leaf, rowGroup) -> {
@@ -108,6 +113,12 @@ public record FileProfile(Map<Defect, String> columnsByDefect) {
           }
         });
     return new FileProfile(columns);
+  }
+
+  private static boolean hasUnnumberedElements(ParquetField field) {
+    return field.getFieldId().isPresent()
+        && field.children().stream()
+            .anyMatch(child -> child.getFieldId().isEmpty() || hasUnnumberedElements(child));
   }
 
   private static boolean hasTwoLevelList(ParquetField field) {

@@ -88,6 +88,11 @@ public final class FileRules {
   public static void checkInputFile(ParquetFooter footer, FileRanges file) {
     checkInputFields(footer.getRoot(), "");
     verifyChecksums(footer, file, columnIndex -> true);
+    checkCalendar(footer, file);
+  }
+
+  /** Refuses a date or timestamp whose meaning depends on the writer's legacy calendar. */
+  public static void checkCalendar(ParquetFooter footer, FileRanges file) {
     applyRule(
         footer,
         (leaf, rowGroup) -> new ChunkValidator(footer, file, leaf, rowGroup).checkCalendar());

@@ -1,5 +1,6 @@
 package io.tablelog.iceberg.export;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
@@ -21,6 +22,7 @@ import io.tablelog.core.message.ChangesRequest;
 import io.tablelog.core.message.TimestampedEntry;
 import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.state.Exports;
+import io.tablelog.core.state.MigrationSources;
 import io.tablelog.core.state.TableState;
 import io.tablelog.iceberg.metadata.CatalogNames;
 import io.tablelog.iceberg.metadata.ExportFiles;
@@ -47,7 +49,8 @@ public record ExportedTable(ExportResources resources, String name, int icebergF
 
   /** Throws unless the table in {@code head} exists and can have this Iceberg format. */
   public void checkState(TableState head) {
-    CatalogNames.requireTable(CatalogNames.NAMESPACE, name, head.getHeader().hasDefinition());
+    CatalogNames.requireTable(
+        CatalogNames.NAMESPACE, name, MigrationSources.isReadable(head.getHeader()));
     if (icebergFormat > 2) {
       TableFormats.requireVersion2(head.getHeader().getFormat(), name, "Iceberg format 3");
     }

@@ -8,6 +8,7 @@ import io.tablelog.core.format.MisreadFile;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.ListType;
+import io.tablelog.core.schema.MapType;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Type;
@@ -65,7 +66,9 @@ public final class MisreadFileSearch {
         fields.stream().filter(field -> field.type().isFloatingPoint()).toList();
     if (floatFields.isEmpty()
         && (header.getImportLocationsCount() == 0
-            || fields.stream().map(Field::type).noneMatch(MisreadFileSearch::isTimestampOrList))) {
+            || fields.stream()
+                .map(Field::type)
+                .noneMatch(MisreadFileSearch::isTimestampOrCollection))) {
       return MisreadFile.getDefaultInstance();
     }
     // With a power of two, the sample of a growing table is a subset of its cached earlier samples.
@@ -118,10 +121,11 @@ public final class MisreadFileSearch {
             .stream());
   }
 
-  private static boolean isTimestampOrList(Type type) {
+  private static boolean isTimestampOrCollection(Type type) {
     return type == PrimitiveType.TIMESTAMP
         || type == PrimitiveType.TIMESTAMP_NTZ
-        || type instanceof ListType;
+        || type instanceof ListType
+        || type instanceof MapType;
   }
 
   /** A negative zero is the only defect of the files that earlier releases wrote. */

@@ -13,6 +13,7 @@ import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.service.RequestContext;
+import io.tablelog.core.state.MigrationSources;
 import io.tablelog.iceberg.export.ExportResources;
 import io.tablelog.iceberg.metadata.CatalogNames;
 import io.tablelog.iceberg.metadata.IcebergLayout;
@@ -68,11 +69,11 @@ public final class ScanPlanner {
 
   /** A request without a snapshot does not say which table and columns its client has loaded. */
   private static void checkUnambiguousHead(String name, TableHeader head) {
-    CatalogNames.requireTable(CatalogNames.NAMESPACE, name, head.hasDefinition());
+    CatalogNames.requireTable(CatalogNames.NAMESPACE, name, MigrationSources.isReadable(head));
     Schema schema = TableDefinitionCodec.decodeDefinition(head.getDefinition()).getSchema();
     if (head.getIncarnation() > 1
         || head.getDefinition().getRetiredNamesList().stream()
-            .anyMatch(retired -> isReused(retired, schema))) {
+            .anyMatch(retired -> !retired.getIsPhysical() && isReused(retired, schema))) {
       throw new UnsupportedPlanException(
           "A plan of table %s needs 'snapshot-id', because the table or a column has the name of an earlier one. Call useSnapshot, or plan from manifests"
               .formatted(name));

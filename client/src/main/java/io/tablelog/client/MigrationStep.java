@@ -1,0 +1,137 @@
+package io.tablelog.client;
+
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.MigrationSource;
+import io.tablelog.core.format.StreamPosition;
+import io.tablelog.core.lease.HeldLease;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
+import io.tablelog.storage.ObjectStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One commit of a migration. It lands only if the table is still at the version on which it began.
+ * Internal to Tablelog's modules. Not thread-safe.
+ */
+public final class MigrationStep implements AutoCloseable {
+  private final TableSession session;
+  private final PendingCommit commit;
+  private final CommitRequest.Builder request;
+
+  MigrationStep(TableSession session, PendingCommit commit, CommitRequest.Builder request) {
+    this.session = session;
+    this.commit = commit;
+    this.request = request;
+  }
+
+  /** Returns the head of table {@code name}, even if a migration has not added all files yet. */
+  public static Optional<Snapshot> findHead(Catalog catalog, String name) {
+    try {
+      return Optional.of(
+          Blocking.awaitResult(
+              catalog
+                  .getAsync()
+                  .loadAnyTable(name)
+                  .thenCompose(table -> table.getSnapshot(Duration.ZERO))));
+    } catch (TableNotFoundException absent) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns the source of a migrated table, without its stream positions. */
+  public static Optional<MigrationSource> findSource(Snapshot snapshot) {
+    return snapshot.findSource();
+  }
+
+  public static List<StreamPosition> readStreamPositions(Snapshot snapshot) {
+    ReadRequest.Builder request =
+        TableSession.selectAtLeast(snapshot.getVersion()).setIncludesStreamPositions(true);
+    return Blocking.awaitResult(snapshot.getSession().sendRead(request))
+        .getSource()
+        .getStreamPositionsList();
+  }
+
+  /** Returns the store of the table of {@code snapshot}. */
+  public static ObjectStore getTableStore(Snapshot snapshot) {
+    return snapshot.getSession().getParts().getObjectStore();
+  }
+
+  /** Begins the step that creates table {@code name}. */
+  public static MigrationStep beginCreation(
+      Catalog catalog, String name, TableDefinition definition) {
+    return catalog.beginCreate(name, definition).toMigrationStep();
+  }
+
+  /** Begins the step that follows {@code head}, and gives the table {@code definition}. */
+  public static MigrationStep beginStep(
+      Catalog catalog, Snapshot head, TableDefinition definition) {
+    AsyncCatalog async = catalog.getAsync();
+    TableSession session = head.getSession();
+    HeldLease lease =
+        Blocking.awaitResult(
+            async.openTransactionLease(session.getLeaseTarget(), async.getLeaseTimeout()));
+    CommitRequest.Builder request = CommitRequest.newBuilder().setReadVersion(head.getVersion());
+    request
+        .getRecordBuilder()
+        .getEntryBuilder()
+        .getDataBuilder()
+        .setTransactionLeaseId(lease.getId());
+    if (!definition.equals(head.getDefinition())) {
+      request
+          .getAlterationBuilder()
+          .setBaseDefinitionVersion(head.getDefinitionVersion())
+          .setDefinition(TableDefinitionCodec.encodeDefinition(definition));
+    }
+    return new MigrationStep(session, new PendingCommit(session, lease, "migrate"), request);
+  }
+
+  static void requireLoaded(String name, ReadResponse head) {
+    if (head.hasSource() && head.getSource().getPhase() == MigrationSource.Phase.LOADING) {
+      throw new TableNotFoundException(
+          "Table %s is not available until its migration from %s has finished; if that was interrupted, run migrate again"
+              .formatted(name, head.getSource().getRoot()));
+    }
+  }
+
+  /** Returns the store whose keys are relative to the table's root. */
+  public ObjectStore getObjectStore() {
+    return session.getParts().getObjectStore();
+  }
+
+  public FileAllocator getFileAllocator() {
+    return commit.getFileAllocator();
+  }
+
+  /**
+   * Commits the step, and returns its version.
+   *
+   * @throws CommitConflictException if another step has landed since this one began
+   */
+  public long commitFiles(MigrationSource source, List<DataFile> added, List<DataFile> removed) {
+    commit.setOperation(source.getPhase() == MigrationSource.Phase.ADOPTED ? "adopt" : "migrate");
+    commit.removeFiles(removed);
+    commit.addFiles(added);
+    request
+        .getRecordBuilder()
+        .getEntryBuilder()
+        .getDataBuilder()
+        .setKind(DataChange.Kind.IMPORT)
+        .setImportLocation(source.getRoot())
+        .setSource(source);
+    return Blocking.awaitResult(
+            commit.sendRequest(
+                commit.generateBatchId(), request::clone, () -> DefinitionCheck.NONE))
+        .version();
+  }
+
+  @Override
+  public void close() {
+    Blocking.awaitRelease(commit.close());
+  }
+}

@@ -1,0 +1,95 @@
+package io.tablelog.core.state;
+
+import com.google.common.collect.Lists;
+import io.tablelog.core.batch.SourceIds;
+import io.tablelog.core.format.BatchKey;
+import io.tablelog.core.format.BatchRecord;
+import io.tablelog.core.format.MigrationSource;
+import io.tablelog.core.format.MigrationSource.Phase;
+import io.tablelog.core.format.StreamPosition;
+import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.format.TableHeaderOrBuilder;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The sources of a table's migrated incarnations, and the batches that those had committed. */
+public final class MigrationSources {
+  /** Bounds the header, which every log object hashes. */
+  public static final int MAX_STREAM_POSITION_COUNT = 10_000;
+
+  private MigrationSources() {}
+
+  /** Returns the source of the current incarnation. */
+  public static Optional<MigrationSource> findSource(TableHeaderOrBuilder header) {
+    int count = header.getSourcesCount();
+    return count == 0 || !header.hasDefinition()
+        ? Optional.empty()
+        : Optional.of(header.getSources(count - 1))
+            .filter(source -> source.getIncarnation() == header.getIncarnation());
+  }
+
+  /** Returns whether a migration has yet to add some of the table's files. */
+  public static boolean isLoading(TableHeaderOrBuilder header) {
+    return findSource(header).filter(source -> source.getPhase() == Phase.LOADING).isPresent();
+  }
+
+  /** Returns whether the table exists, and has all of its files. */
+  public static boolean isReadable(TableHeaderOrBuilder header) {
+    return header.hasDefinition() && !isLoading(header);
+  }
+
+  /** Returns the source whose stream positions apply to {@code key}, which has been resolved. */
+  public static MigrationSource getBatchSource(BatchKey key, TableHeaderOrBuilder header) {
+    for (int index = 0; index < header.getSourcesCount(); index++) {
+      if (header.getSources(index).getIncarnation() == key.getIncarnation()) {
+        return header.getSources(index);
+      }
+    }
+    return MigrationSource.getDefaultInstance();
+  }
+
+  /** Returns the highest batch number that the writer of {@code key} had in the source, or -1. */
+  public static long getStreamPosition(BatchKey key, TableHeaderOrBuilder header) {
+    List<StreamPosition> positions = getBatchSource(key, header).getStreamPositionsList();
+    int index =
+        positions.isEmpty()
+            ? -1
+            : Collections.binarySearch(
+                Lists.transform(positions, StreamPosition::getWriterId), key.getWriterId());
+    return index < 0 ? -1 : positions.get(index).getBatchNumber();
+  }
+
+  /** Returns a record with the adoption's version if the source had committed {@code key}. */
+  public static @Nullable BatchRecord findAdoptedBatch(BatchKey key, TableHeaderOrBuilder header) {
+    long position = getStreamPosition(key, header);
+    return position < 0 || key.getBatchNumber() > position
+        ? null
+        : BatchRecord.newBuilder()
+            .setKey(key)
+            .setVersion(getBatchSource(key, header).getVersion())
+            .setSourceId(SourceIds.ADOPTED)
+            .build();
+  }
+
+  static void applyStep(TableHeader.Builder header, MigrationSource source) {
+    if (findSource(header).isPresent()) {
+      header.removeSources(header.getSourcesCount() - 1);
+    } else {
+      header.addImportLocations(source.getRoot());
+    }
+    header.addSources(
+        source.toBuilder()
+            .setIncarnation(header.getIncarnation())
+            .setVersion(header.getVersion())
+            .build());
+  }
+
+  /** Precedes a drop. Cleanup and a replacement still need an adopted source. */
+  static void removeUnadoptedSource(TableHeader.Builder header) {
+    if (findSource(header).filter(source -> source.getPhase() != Phase.ADOPTED).isPresent()) {
+      header.removeSources(header.getSourcesCount() - 1);
+    }
+  }
+}

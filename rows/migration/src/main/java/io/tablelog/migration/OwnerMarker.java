@@ -1,0 +1,46 @@
+package io.tablelog.migration;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tablelog.client.Table;
+import io.tablelog.migration.source.SourceStorage;
+
+/** The object in a source's root that names the only table which may adopt the files there. */
+record OwnerMarker(SourceStorage storage, String root, Table table) {
+  private static final String NAME = "/_tablelog_owner";
+
+  static void checkAbsent(SourceStorage storage, String root) {
+    storage
+        .findContent(root + NAME)
+        .ifPresent(
+            content -> {
+              throw createOwnedException(root, new String(content, UTF_8));
+            });
+  }
+
+  /** Throws if the marker names another table. */
+  void checkAvailable() {
+    storage.findContent(root + NAME).ifPresent(content -> checkOwner(new String(content, UTF_8)));
+  }
+
+  /** Idempotent. Throws if the marker names another table. */
+  void createMarker() {
+    checkOwner(storage.createIfAbsent(root + NAME, formatOwner()));
+  }
+
+  private void checkOwner(String owner) {
+    if (!owner.equals(formatOwner())) {
+      throw createOwnedException(root, owner);
+    }
+  }
+
+  private String formatOwner() {
+    return "location=%s id=%s\n".formatted(table.getLocation(), table.getId());
+  }
+
+  private static IllegalArgumentException createOwnedException(String root, String owner) {
+    return new IllegalArgumentException(
+        "%s%s shows that its files belong to the table with %s, whose cleanup may delete them"
+            .formatted(root, NAME, owner.strip()));
+  }
+}

@@ -1,0 +1,81 @@
+package io.tablelog.migration.delta;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.delta.kernel.internal.actions.Protocol;
+import io.delta.kernel.internal.tablefeatures.TableFeature;
+import io.tablelog.migration.source.SourceStorage;
+import io.tablelog.storage.ObjectInfo;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The commit files of a Delta log, the last of which may be the fence. */
+record DeltaCommits(SourceStorage storage, String logDirectory) {
+  /** No Delta client knows this feature, so each refuses to read, write or vacuum the table. */
+  private static final String FENCE_FEATURE = "tablelogAdopted";
+
+  private static final String FENCE_PREFIX =
+      "{\"commitInfo\":{\"operation\":\"ADOPT BY TABLELOG\"}}\n";
+  private static final Pattern COMMIT_NAME = Pattern.compile("\\d{20}\\.json");
+
+  String getLocation(long version) {
+    return logDirectory + "/" + formatVersion(version) + ".json";
+  }
+
+  /** Returns the versions from {@code firstVersion} on that have a commit file, in order. */
+  List<Long> listVersions(long firstVersion) {
+    return storage.listDirectory(logDirectory, formatVersion(firstVersion)).stream()
+        .map(ObjectInfo::key)
+        .filter(COMMIT_NAME.asMatchPredicate())
+        .map(name -> Long.parseLong(name.substring(0, name.indexOf('.'))))
+        .toList();
+  }
+
+  boolean isFence(long version) {
+    return storage
+        .findContent(getLocation(version))
+        .filter(content -> new String(content, UTF_8).startsWith(FENCE_PREFIX))
+        .isPresent();
+  }
+
+  /**
+   * Commits the fence after {@code version}, unless a later commit may have changed the definition.
+   */
+  boolean tryFence(long version, Protocol protocol) {
+    Set<TableFeature> features = protocol.getImplicitlyAndExplicitlySupportedFeatures();
+    Map<String, Object> action =
+        Map.of(
+            "minReaderVersion",
+            3,
+            "minWriterVersion",
+            7,
+            "readerFeatures",
+            listNames(features.stream().filter(TableFeature::isReaderWriterFeature)),
+            "writerFeatures",
+            listNames(features.stream()));
+    String fence = FENCE_PREFIX + new ObjectMapper().valueToTree(Map.of("protocol", action)) + "\n";
+    for (long next = version + 1; ; next++) {
+      String commit = storage.createIfAbsent(getLocation(next), fence);
+      if (commit.startsWith(FENCE_PREFIX)) {
+        return true;
+      } else if (commit.contains("\"metaData\"") || commit.contains("\"minReaderVersion\"")) {
+        return false;
+      }
+    }
+  }
+
+  private static List<String> listNames(Stream<TableFeature> features) {
+    return Stream.concat(features.map(TableFeature::featureName), Stream.of(FENCE_FEATURE))
+        .sorted()
+        .toList();
+  }
+
+  private static String formatVersion(long version) {
+    return String.format(Locale.ROOT, "%020d", version);
+  }
+}

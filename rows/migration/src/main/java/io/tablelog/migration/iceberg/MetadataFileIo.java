@@ -1,0 +1,104 @@
+package io.tablelog.migration.iceberg;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tablelog.migration.source.SeekableBytes;
+import io.tablelog.migration.source.SourceStorage;
+import io.tablelog.parquet.store.FileStores;
+import java.util.Map;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.io.SeekableInputStream;
+import org.apache.iceberg.util.PropertyUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives Iceberg's library read access through Tablelog's stores. Public, because catalogs load it
+ * by name.
+ */
+public final class MetadataFileIo implements FileIO {
+  /** Precedes the name of each environment variable in a catalog's properties. */
+  static final String ENVIRONMENT_PREFIX = "tablelog.environment.";
+
+  private static final long serialVersionUID = 1;
+
+  private transient @Nullable SourceStorage storage;
+
+  public MetadataFileIo() {}
+
+  MetadataFileIo(SourceStorage storage) {
+    this.storage = storage;
+  }
+
+  @Override
+  public void initialize(Map<String, String> properties) {
+    storage =
+        new SourceStorage(
+            new FileStores(PropertyUtil.propertiesWithPrefix(properties, ENVIRONMENT_PREFIX)));
+  }
+
+  @Override
+  public InputFile newInputFile(String location) {
+    return new MetadataInput(requireNonNull(storage), location);
+  }
+
+  @Override
+  public OutputFile newOutputFile(String location) {
+    throw new UnsupportedOperationException("A migration may not write " + location);
+  }
+
+  @Override
+  public void deleteFile(String location) {
+    throw new UnsupportedOperationException("A migration may not delete " + location);
+  }
+
+  @Override
+  public void close() {
+    requireNonNull(storage).stores().close();
+  }
+
+  private record MetadataInput(SourceStorage storage, String location) implements InputFile {
+    @Override
+    public long getLength() {
+      return storage.findObject(location).orElseThrow(this::createNotFoundException).byteCount();
+    }
+
+    @Override
+    public boolean exists() {
+      return storage.findObject(location).isPresent();
+    }
+
+    @Override
+    public SeekableInputStream newStream() {
+      SeekableBytes content =
+          new SeekableBytes(
+              storage.findContent(location).orElseThrow(this::createNotFoundException));
+      return new SeekableInputStream() {
+        @Override
+        public long getPos() {
+          return content.getPosition();
+        }
+
+        @Override
+        public void seek(long position) {
+          content.setPosition(position);
+        }
+
+        @Override
+        public int read() {
+          return content.read();
+        }
+
+        @Override
+        public int read(byte[] target, int offset, int length) {
+          return content.read(target, offset, length);
+        }
+      };
+    }
+
+    private IllegalArgumentException createNotFoundException() {
+      return new IllegalArgumentException("metadata file " + location + " does not exist");
+    }
+  }
+}

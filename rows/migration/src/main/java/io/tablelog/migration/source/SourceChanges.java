@@ -1,0 +1,19 @@
+package io.tablelog.migration.source;
+
+import io.tablelog.core.file.Partition;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * The difference between two states of a source.
+ *
+ * @param liveFiles at least the files that are new, or whose deleted rows have changed
+ * @param removedPaths the paths that are no longer live, each with its partition if that is known
+ * @param fileCount the number of all live files, if the source's metadata has it
+ */
+public record SourceChanges(
+    List<SourceFile> liveFiles,
+    Map<String, Optional<Partition>> removedPaths,
+    OptionalLong fileCount) {}

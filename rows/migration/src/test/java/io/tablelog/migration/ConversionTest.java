@@ -1,0 +1,226 @@
+package io.tablelog.migration;
+
+import static io.tablelog.migration.DeltaTestSource.createColumn;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.migration.TestSource.ModelFile;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.roaringbitmap.RoaringBitmap;
+
+class ConversionTest extends MigrationTestBase {
+  private static final String ONE_ROW = "{\"numRecords\":1}";
+  private static final Map<String, String> NAME_MAPPING =
+      Map.of("delta.columnMapping.mode", "name");
+
+  private DeltaTestSource delta;
+
+  @BeforeEach
+  void createDeltaTable() throws IOException {
+    delta = (DeltaTestSource) createSource("delta");
+  }
+
+  @Test
+  void readsMappedColumnsOnlyByPhysicalName() {
+    delta.setMetadata(
+        List.of(mapColumn("a", 1, "a"), mapColumn("b", 2, "b"), mapColumn("p", 4, "col-4")),
+        List.of("p"),
+        NAME_MAPPING);
+    delta.appendQuery(
+        "SELECT 'first' AS a, 'second' AS b, 'dropped' AS c, 'dropped' AS d",
+        Map.of("col-4", "x"),
+        "{\"numRecords\":1,\"minValues\":{\"b\":\"second\"}}");
+    migrateSource(delta);
+    delta.setMetadata(
+        List.of(
+            mapColumn("b", 1, "a"),
+            mapColumn("p", 2, "b"),
+            mapColumn("a", 4, "col-4"),
+            mapColumn("c", 6, "col-6")),
+        List.of("a"),
+        NAME_MAPPING);
+    adoptSource(delta);
+    loadTable().alterTable(SchemaChange.addColumn("d", PrimitiveType.STRING));
+    assertThat(TestSource.readRows(loadTable(), Predicates.equal("a", "x")))
+        .containsExactly(Arrays.asList("first", "second", "x", null, null));
+    assertThat(TestSource.readRows(loadTable(), Predicates.equal("b", "first"))).hasSize(1);
+    assertThat(TestSource.readRows(loadTable(), Predicates.equal("p", "first"))).isEmpty();
+  }
+
+  /**
+   * The file has {@code value}, and both of its bounds are {@code bound}, as some writer rounds
+   * them.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "timestamp | TIMESTAMPTZ | 2026-01-01T00:00:00.123999Z | \"2026-01-01T00:00:00.123Z\" | 2026-01-01T00:00:00.124Z",
+        "timestamp_ntz | TIMESTAMP | 2026-01-01T00:00:00.123999 | \"2026-01-01T00:00:00.123\" | 2026-01-01T00:00:00.122",
+        "string | TEXT | prefix and more | \"prefix\" | prefiz",
+        "float | FLOAT | 0.1 | 0.1 | 0.2",
+        "decimal(20,2) | DECIMAL(20,2) | 123456789012345678.91 | 1.2345678901234568E17 |",
+        "decimal(20,2) | DECIMAL(20,2) | 1.25 | 1.25 | 1.26"
+      })
+  void widensRoundedBounds(
+      String type, String sqlType, String value, String bound, String excluded) {
+    delta.setMetadata(List.of(createColumn("c", type, Map.of())), List.of(), Map.of());
+    delta.appendQuery(
+        "SELECT '%s'::%s AS c".formatted(value, sqlType),
+        Map.of(),
+        "{\"numRecords\":1,\"minValues\":{\"c\":%s},\"maxValues\":{\"c\":%s}}"
+            .formatted(bound, bound));
+    migrateSource(delta);
+    Function<String, List<DataFile>> scanFiles =
+        text ->
+            loadTable()
+                .getSnapshot()
+                .scanFiles(
+                    Predicates.equal(
+                        "c",
+                        type.equals("float")
+                            ? (Object) Float.valueOf(text)
+                            : type.startsWith("decimal") ? new BigDecimal(text) : text));
+    assertThat(scanFiles.apply(value)).hasSize(1);
+    assertThat(Stream.ofNullable(excluded).map(scanFiles)).allMatch(List::isEmpty);
+  }
+
+  @Test
+  void readsFooterOfFileWithoutStatistics() {
+    delta.appendQuery("SELECT range AS id FROM range(5)", Map.of("part", ""), "{}");
+    migrateSource(delta);
+    assertThat(TestSource.readRows(loadTable(), Predicates.isNull("part"))).hasSize(5);
+    assertThat(TestSource.readRows(loadTable(), Predicates.equal("id", 5))).isEmpty();
+  }
+
+  @Test
+  void needsZoneOfTimestampPartition() {
+    delta.setMetadata(
+        List.of(
+            createColumn("id", "integer", Map.of()), createColumn("hour", "timestamp", Map.of())),
+        List.of("hour"),
+        Map.of());
+    delta.appendQuery("SELECT 1 AS id", Map.of("hour", "2026-01-01 09:00:00"), ONE_ROW);
+    assertRefusal(delta, "--time-zone");
+    migrateSource(delta, delta.createOptions().setTimeZone(ZoneId.of("Asia/Tokyo")));
+    delta.appendQuery("SELECT 2 AS id", Map.of("hour", "2026-01-01 09:00:00"), ONE_ROW);
+    adoptSource(delta);
+    assertThat(TestSource.readRows(loadTable(), Predicates.equal("hour", "2026-01-01T00:00:00Z")))
+        .hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "delta.generationExpression, generated-columns",
+    "CURRENT_DEFAULT, defaults",
+    "delta.invariants, constraints"
+  })
+  void needsDeclarationToDiscardWriteRule(String key, String feature) {
+    delta.setMetadata(List.of(createColumn("id", "long", Map.of(key, "1"))), List.of(), Map.of());
+    assertRefusal(delta, "--discard " + feature);
+    migrateSource(delta, delta.createOptions().setDiscardedFeatures(List.of(feature)));
+    assertThat(adoptSource(delta).duplicate()).isFalse();
+  }
+
+  @Test
+  void refusesPaddedCharactersAndFileOfOtherType() {
+    delta.appendQuery("SELECT 'text' AS id", Map.of("part", "1"), ONE_ROW);
+    assertRefusal(delta, "column 'id' has type string, expected bigint");
+    delta.setMetadata(
+        List.of(createColumn("id", "string", Map.of("__CHAR_VARCHAR_TYPE_STRING", "char(4)"))),
+        List.of(),
+        Map.of());
+    assertRefusal(delta, "char(4)");
+  }
+
+  @Test
+  void refusesIcebergFeaturesByName() throws IOException {
+    IcebergTestSource source = (IcebergTestSource) createSource("iceberg2");
+    ModelFile file = source.appendFile(1);
+    Runnable rollback = source.prepareRollback();
+    source.table.newFastAppend().appendFile(source.describeFile(file)).commit();
+    assertRefusal(source, file.path() + " twice");
+    rollback.run();
+    source
+        .table
+        .newRowDelta()
+        .addDeletes(
+            FileMetadata.deleteFileBuilder(source.table.spec())
+                .ofEqualityDeletes(1)
+                .withPath(source.root + "/deletes.parquet")
+                .withPartitionPath("part=1")
+                .withFileSizeInBytes(1)
+                .withRecordCount(1)
+                .build())
+        .commit();
+    assertRefusal(source, "equality deletes");
+    rollback.run();
+    source.replaceFiles(
+        List.of(
+            new ModelFile(
+                directory.resolve("data/7/1/0123456789abcdef.parquet"),
+                1,
+                0,
+                1,
+                new RoaringBitmap())),
+        List.of());
+    assertRefusal(source, "belongs to a Tablelog table");
+    source.table.updateSchema().addColumn("key", Types.UUIDType.get()).commit();
+    assertRefusal(source, "column 'key' has the unsupported type uuid");
+  }
+
+  @Test
+  void readsIcebergFileByNameMapping() throws IOException {
+    IcebergTestSource source = (IcebergTestSource) createSource("iceberg2");
+    source.appendFile(1);
+    Path path = source.root.resolve("plain.parquet");
+    TestSource.runSql("COPY (SELECT range AS id FROM range(100, 103)) TO '%s'".formatted(path));
+    source.replaceFiles(List.of(new ModelFile(path, 2, 100, 3, new RoaringBitmap())), List.of());
+    assertRefusal(source, "no name mapping");
+    source
+        .table
+        .updateProperties()
+        .set(
+            "schema.name-mapping.default",
+            NameMappingParser.toJson(MappingUtil.create(source.table.schema())))
+        .commit();
+    source.changeDefinition();
+    migrateSource(source);
+    source.assertSameRows(loadTable());
+  }
+
+  private void assertRefusal(TestSource source, String expectedCause) {
+    assertThatThrownBy(() -> migrateSource(source))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(expectedCause);
+    assertThat(catalog.listTables()).isEmpty();
+  }
+
+  private static Map<String, Object> mapColumn(String name, int fieldId, String physicalName) {
+    return createColumn(
+        name,
+        "string",
+        Map.of(
+            "delta.columnMapping.id", fieldId, "delta.columnMapping.physicalName", physicalName));
+  }
+}

@@ -1,0 +1,97 @@
+package io.tablelog.migration;
+
+import com.google.common.collect.Iterables;
+import io.tablelog.client.Append;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.Committed;
+import io.tablelog.client.Table;
+import io.tablelog.client.Transaction;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.expression.Predicates;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A warehouse, and the operations on its table {@code events}. */
+abstract class MigrationTestBase {
+  static final String NAME = "events";
+  static final CleanupOptions ERASURE =
+      CleanupOptions.DEFAULT.withRetention(Duration.ZERO).withErasesNow(true);
+
+  @TempDir Path directory;
+  Catalog catalog;
+  private final List<TestSource> sources = new ArrayList<>();
+
+  @BeforeEach
+  void openWarehouse() throws IOException {
+    catalog =
+        Catalog.openWarehouse(Files.createDirectory(directory.resolve("warehouse")).toString());
+  }
+
+  @AfterEach
+  void closeWarehouse() {
+    catalog.close();
+    sources.forEach(TestSource::close);
+  }
+
+  TestSource createSource(String format) throws IOException {
+    sources.add(TestSource.createSource(format, directory.resolve("source" + sources.size())));
+    return Iterables.getLast(sources);
+  }
+
+  MigrationResult migrateSource(TestSource source) {
+    return migrateSource(source, source.createOptions());
+  }
+
+  MigrationResult migrateSource(TestSource source, MigrationOptions options) {
+    return Migration.migrateTable(catalog, NAME, source.getLocation(), options);
+  }
+
+  MigrationResult adoptSource(TestSource source) {
+    return Migration.adoptTable(catalog, NAME, source.createOptions());
+  }
+
+  /** Returns options that run {@code action} when a run first reports {@code phasePrefix}. */
+  static MigrationOptions interceptPhase(TestSource source, String phasePrefix, Runnable action) {
+    AtomicInteger callCount = new AtomicInteger();
+    return source
+        .createOptions()
+        .setProgressListener(
+            (phase, completedCount, totalCount) -> {
+              if (phase.startsWith(phasePrefix) && callCount.getAndIncrement() == 0) {
+                action.run();
+              }
+            });
+  }
+
+  @SuppressWarnings("DoNotCallSuggester")
+  static void abortRun() {
+    throw new CancellationException();
+  }
+
+  Table loadTable() {
+    return catalog.loadTable(NAME);
+  }
+
+  Committed commitEmptyBatch(BatchId batch) {
+    try (Append append = loadTable().beginAppend()) {
+      return append.commitBatch(batch);
+    }
+  }
+
+  void deletePartition(int part) {
+    try (Transaction transaction = loadTable().beginTransaction()) {
+      transaction.removeFiles(transaction.scanFiles(Predicates.equal("part", part)));
+      transaction.commitWithoutBatchId();
+    }
+  }
+}
