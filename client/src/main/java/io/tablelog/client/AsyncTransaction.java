@@ -20,6 +20,7 @@ import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.format.Reservation;
 import io.tablelog.core.lease.HeldLease;
+import io.tablelog.core.log.FormatFeature;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.ChangesResponse;
 import io.tablelog.core.message.CommitRequest;
@@ -261,13 +262,26 @@ public final class AsyncTransaction {
   }
 
   public CompletableFuture<Void> reserveRewrites(Predicate predicate, Duration duration) {
+    return reserveRewrites(predicate, duration, /* delaysGroups= */ true);
+  }
+
+  /**
+   * Like the other form, but lets groups of upserts pass unless {@code delaysGroups}. Internal to
+   * Tablelog's modules.
+   */
+  public CompletableFuture<Void> reserveRewrites(
+      Predicate predicate, Duration duration, boolean delaysGroups) {
+    boolean exemptsGroups =
+        !delaysGroups && FormatFeature.BATCH_GROUPS.isEnabledIn(getSnapshot().getFormat());
     return getSnapshot().getFormatVersion() < 2
         ? completedFuture(null)
         : Failures.callTranslated(
             () ->
                 lease.renewLease(
                     RenewLease.newBuilder()
-                        .setRewriteReservation(createReservation(predicate, duration))));
+                        .setRewriteReservation(
+                            createReservation(predicate, duration).toBuilder()
+                                .setExemptsGroups(exemptsGroups))));
   }
 
   public CompletableFuture<Void> stageFiles() {

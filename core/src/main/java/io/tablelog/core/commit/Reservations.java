@@ -32,8 +32,11 @@ final class Reservations {
 
   private record Key(long sequence, long leaseId, Kind kind) {}
 
-  private record Timer(Key key, ReservedPredicate predicate, long endNanos) {
+  private record Timer(Key key, ReservedPredicate predicate, long endNanos, boolean exemptsGroups) {
     boolean coversCommit(LoadedCommit commit) {
+      if (exemptsGroups && commit.record().getEntry().getMembersCount() > 0) {
+        return false;
+      }
       return (key.kind() != Kind.REWRITES || !commit.getFiles().removedLists().isEmpty())
           && (coversAddition(commit) || coversRemoval(commit));
     }
@@ -159,7 +162,8 @@ final class Reservations {
         new Timer(
             new Key(sequence, leaseId, Kind.HOLD),
             new ReservedPredicate(predicate, scheduler.getUrgentExecutor()),
-            scheduler.getNanoTime() + duration.toNanos());
+            scheduler.getNanoTime() + duration.toNanos(),
+            /* exemptsGroups= */ false);
   }
 
   /** Ends any in-memory hold of the lease, at the next {@link #updateReservations}. */
@@ -187,6 +191,7 @@ final class Reservations {
         new ReservedPredicate(
             PredicateCodec.decodePredicate(reservation.getPredicate()),
             scheduler.getUrgentExecutor()),
-        scheduler.getNanoTime() + remaining.toNanos());
+        scheduler.getNanoTime() + remaining.toNanos(),
+        key.kind() == Kind.REWRITES && reservation.getExemptsGroups());
   }
 }

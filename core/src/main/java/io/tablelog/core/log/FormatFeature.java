@@ -1,6 +1,7 @@
 package io.tablelog.core.log;
 
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.message.CommitRequest;
@@ -94,6 +95,7 @@ public enum FormatFeature {
     List<FormatFeature> features = new ArrayList<>(0);
     for (FormatFeature feature : ALL) {
       if (feature.isUsedBy(request.getRecord().getEntry(), definition)
+          || (feature == BATCH_GROUPS && exemptsGroups(request.getRecord().getRenewLease()))
           || request.getRequiredFeaturesList().contains(feature.storedName)) {
         features.add(feature);
       }
@@ -110,6 +112,11 @@ public enum FormatFeature {
       }
     }
     return declared;
+  }
+
+  private static boolean exemptsGroups(RenewLease renewal) {
+    return renewal.getRewriteReservation().getExemptsGroups()
+        || renewal.getReservation().getExemptsGroups();
   }
 
   private static TableDefinitionProto getNewDefinition(CommitRequest request) {

@@ -6,13 +6,14 @@ import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.jobs.rewrite.RedoPolicy;
+import io.tablelog.parquet.store.Transfers;
 import java.time.Duration;
 
 /**
  * Decides when a statement delays other writers, and when it gives up. A <em>hold</em> delays all
  * conflicting commits during the last round. The table grants none while other statements' changes
- * are unexamined, so a statement that keeps meeting them also reserves its turn among those. A turn
- * stalls all upserting streams, so groups count as appends while a hold can succeed.
+ * are unexamined, so a statement that keeps meeting them also reserves its turn among those. Groups
+ * of upserts count as appends, and a turn delays them only if holds cannot succeed.
  */
 final class WriterDelays {
   /** After a round this long, a commit would upload its file lists only to be refused. */
@@ -36,6 +37,9 @@ final class WriterDelays {
 
   private static final int MAX_OVERLONG_ROUND_COUNT = 3;
 
+  /** The last of these holds is 2.4 s long. */
+  private static final int LOST_HOLDS_BEFORE_DELAYING_GROUPS = 4;
+
   private final Transaction transaction;
   private final Predicate predicate;
   private final Duration maxHold;
@@ -47,6 +51,7 @@ final class WriterDelays {
   private long lastRoundWeight = Long.MAX_VALUE;
   private boolean hasShrunk;
   private boolean hasOnlyAppends;
+  private boolean delaysGroups;
   private int rewriteRoundCount;
   private int yieldedTurnCount;
   private int unshrunkRoundCount;
@@ -88,7 +93,12 @@ final class WriterDelays {
    * Returns whether it has reserved the statement's turn, after which the caller advances again.
    */
   boolean reserveIfStarved(Backlog backlog) {
-    hasOnlyAppends = !backlog.hasRewrites() && (!backlog.hasUpserts() || mayFinishInHold(backlog));
+    if (!delaysGroups && backlog.hasUpserts() && !mayFinishInHold(backlog)) {
+      delaysGroups = true;
+      reservationEnd = Duration.ZERO;
+      rewriteRoundCount++;
+    }
+    hasOnlyAppends = !backlog.hasRewrites() && !(delaysGroups && backlog.hasUpserts());
     if (!hasOnlyAppends
         && !fitsDriver(backlog)
         && backlog.getWeight() > MIN_YIELDING_GROWTH_RATIO * lastRoundWeight) {
@@ -109,13 +119,16 @@ final class WriterDelays {
             Comparators.min(
                 MAX_REWRITE_RESERVATION, lastRoundDuration.multipliedBy(RESERVED_ROUND_COUNT)));
     reservationEnd = clock.elapsed().plus(duration);
-    transaction.reserveRewrites(predicate, duration);
+    Transfers.awaitResult(
+        transaction.getAsync().reserveRewrites(predicate, duration, delaysGroups));
     return true;
   }
 
-  /** One turn delays a sequencer less than several holds that are too short. */
   private boolean mayFinishInHold(Backlog backlog) {
-    return fitsDriver(backlog) && transaction.getLostHoldCount() == initialLostHoldCount;
+    return (fitsDriver(backlog) || unshrunkRoundCount < MAX_UNSHRUNK_ROUND_COUNT)
+        && overlongRoundCount < MAX_OVERLONG_ROUND_COUNT - 1
+        && transaction.getLostHoldCount() - initialLostHoldCount
+            < LOST_HOLDS_BEFORE_DELAYING_GROUPS;
   }
 
   /** Lets short statements commit while this one redoes a large statement's rows. */

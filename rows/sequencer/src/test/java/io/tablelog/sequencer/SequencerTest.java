@@ -10,11 +10,13 @@ import io.tablelog.client.Catalog;
 import io.tablelog.client.Committed;
 import io.tablelog.client.GroupedBatch;
 import io.tablelog.client.Table;
+import io.tablelog.client.Transaction;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.service.TableService;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.compaction.CompactionOptions;
@@ -253,6 +255,25 @@ final class SequencerTest {
     assertThat(table.getSnapshot().scanFiles(Predicates.alwaysTrue()))
         .singleElement()
         .matches(file -> file.findUpload().leaseId() != leaseId);
+  }
+
+  @Test
+  void passesTurnAmongStatements() {
+    createTable(null);
+    commitChange(addUpsert(1, "a"));
+
+    try (Transaction statement = table.beginTransaction()) {
+      statement
+          .getAsync()
+          .reserveRewrites(
+              Predicates.alwaysTrue(), TableService.MAX_RESERVATION, /* delaysGroups= */ false)
+          .join();
+      commitChange(addUpsert(1, "b"));
+
+      assertThat(table.getLeases().stream().flatMap(lease -> lease.reservations().stream()))
+          .singleElement()
+          .matches(turn -> turn.endTime().isAfter(table.getClock().instant()));
+    }
   }
 
   @Test

@@ -81,7 +81,13 @@ final class CommitTurn {
     nextReservationStart = stopwatch.elapsed().plus(duration);
     nextReservation = Comparators.min(duration.multipliedBy(2), TableService.MAX_RESERVATION);
     try {
-      transaction.reserveRewrites(partitions, duration);
+      Transfers.awaitResult(
+          transaction
+              .getAsync()
+              .reserveRewrites(
+                  partitions,
+                  duration,
+                  /* delaysGroups= */ !usesHolds() || !duration.equals(FIRST_RESERVATION)));
     } catch (LeaseClosedException ignored) {
       // The pending commit may have closed the lease. Its own outcome decides.
     }
