@@ -124,8 +124,8 @@ final class GroupCommit implements AutoCloseable {
         if (roundCount++ == MAX_ROUND_COUNT) {
           throw conflict;
         }
-        if (roundCount > 3 && !transaction.isHolding()) {
-          reserveTurn(current.keyPredicate, roundDuration, roundCount - 3);
+        if (roundCount > 2 && !transaction.isHolding()) {
+          reserveTurn(current.keyPredicate, roundDuration, roundCount - 2);
         }
         if (roundCount == 2) {
           // One conflict is usually with a job that has just used the table's hold.
