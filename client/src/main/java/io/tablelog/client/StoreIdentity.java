@@ -32,6 +32,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoreIdentity {
   private static final Duration EARLY_READ_TIMEOUT = Duration.ofSeconds(30);
+  private static final StoreCheck NO_CHECK = StoreCheck.getDefaultInstance();
+  private static final StoreCheck OBJECT_CHECK =
+      StoreCheck.newBuilder().setChecksObjects(true).build();
+  private static final StoreCheck CHECK_OR_PROOF =
+      OBJECT_CHECK.toBuilder().setAcceptsProof(true).build();
+
+  private record ProofCheck(long instanceId, CompletableFuture<Void> finished) {}
 
   private final ObjectStore warehouse;
   private volatile @Nullable CompletableFuture<Boolean> comparison;
@@ -52,6 +59,7 @@ final class StoreIdentity {
     private volatile long verifiedInstanceId;
 
     private final AtomicLong comparedInstanceId = new AtomicLong(-1);
+    private @Nullable ProofCheck proofCheck;
 
     GuardedConnection(ServerConnection connection) {
       this.connection = connection;
@@ -69,11 +77,11 @@ final class StoreIdentity {
       }
       if (refersToObjects(record)) {
         return checkStore(connection, request.getTable(), context)
-            .thenCompose(unused -> sendWithCheck(request, /* checksObjects= */ true, context));
+            .thenCompose(unused -> sendWithCheck(request, CHECK_OR_PROOF, context));
       }
       // The comparison overlaps the uploads. If it fails, the commit repeats it.
       return record.hasOpenLease()
-          ? sendWithCheck(request, /* checksObjects= */ false, context)
+          ? sendWithCheck(request, NO_CHECK, context)
           : connection.sendRequest(request, context);
     }
 
@@ -87,12 +95,8 @@ final class StoreIdentity {
      * request's objects.
      */
     private <R> CompletableFuture<R> sendWithCheck(
-        TableRequest<R> request, boolean checksObjects, RequestContext context) {
-      StoreCheck check =
-          StoreCheck.newBuilder()
-              .setChecksObjects(checksObjects)
-              .setVerifiedInstanceId(verifiedInstanceId)
-              .build();
+        TableRequest<R> request, StoreCheck kind, RequestContext context) {
+      StoreCheck check = kind.toBuilder().setVerifiedInstanceId(verifiedInstanceId).build();
       return connection
           .sendRequest(
               request.editCommit(commit -> commit.toBuilder().setStoreCheck(check).build()),
@@ -102,8 +106,11 @@ final class StoreIdentity {
                 CommitResponse outcome = (CommitResponse) response;
                 if (outcome.hasMissingKey()) {
                   return requireAbsentKey(request.getTable() + "/" + outcome.getMissingKey())
-                      .thenCompose(
-                          unused -> sendWithCheck(request, /* checksObjects= */ false, context));
+                      .thenCompose(unused -> sendWithCheck(request, NO_CHECK, context));
+                }
+                if (outcome.hasStoreProof()) {
+                  return checkProof(request.getTable(), outcome)
+                      .thenCompose(unused -> sendWithCheck(request, OBJECT_CHECK, context));
                 }
                 if (outcome.hasAccepted() && !outcome.getAccepted().getDuplicate()) {
                   startVerification(request.getTable(), outcome.getServerInstanceId());
@@ -112,11 +119,37 @@ final class StoreIdentity {
               });
     }
 
+    /** All requests of a backlog share one read. */
+    private synchronized CompletableFuture<Void> checkProof(String table, CommitResponse response) {
+      long instanceId = response.getServerInstanceId();
+      if (proofCheck == null
+          || proofCheck.instanceId() != instanceId
+          || proofCheck.finished().isCompletedExceptionally()) {
+        ReadResponse head =
+            ReadResponse.newBuilder()
+                .setLogSequence(response.getStoreProof().getSequence())
+                .setLogChecksum(response.getStoreProof().getChecksum())
+                .build();
+        proofCheck =
+            new ProofCheck(
+                instanceId,
+                compareLogObject(table, head)
+                    .thenAccept(isConclusive -> recordComparison(instanceId, isConclusive)));
+      }
+      return proofCheck.finished();
+    }
+
+    private void recordComparison(long instanceId, boolean isConclusive) {
+      if (isConclusive) {
+        verifiedInstanceId = instanceId;
+      }
+    }
+
     private void startVerification(String table, long instanceId) {
       if (comparedInstanceId.getAndSet(instanceId) != instanceId) {
         Futures.observeOutcome(
             compareHeads(connection, table, RequestContext.createWithTimeout(EARLY_READ_TIMEOUT)),
-            isConclusive -> verifiedInstanceId = isConclusive ? instanceId : 0,
+            isConclusive -> recordComparison(instanceId, isConclusive),
             failure -> comparedInstanceId.set(-1));
       }
     }

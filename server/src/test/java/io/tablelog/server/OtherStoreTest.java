@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.net.HostAndPort;
 import com.google.common.reflect.Reflection;
 import io.tablelog.client.Append;
+import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Committed;
 import io.tablelog.client.PermissionDeniedException;
@@ -21,6 +22,8 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,6 +137,59 @@ class OtherStoreTest extends ServerFixture {
           .hasStackTraceContaining("another store");
     }
     assertThat(table.getSnapshot().getRowCount()).isZero();
+  }
+
+  /** The lookups of data files are held, so most commits must be checked without one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checksTheBacklogOfARestartWithOneLogObject(boolean hasMoved) throws Exception {
+    TableServer server = startServer(configureServer());
+    Table table = openClient(server).createTable(TABLE, DEFINITION);
+    appendBatch(table, "loader", 1);
+    List<Append> appends = Stream.generate(table::beginAppend).limit(100).toList();
+    appends.forEach(append -> writeFile(table, closeLater(append)));
+    server.close();
+    ObjectStore target = hasMoved ? createOtherStore(/* isCopy= */ true) : store;
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    ObjectStore counting =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("headObject")
+                  && arguments[0] instanceof String key
+                  && key.contains("/data/")) {
+                return released.thenCompose(unused -> target.headObject(key));
+              }
+              return method.invoke(target, arguments);
+            });
+    TableServer restarted =
+        startServer(configureServer().setPort(server.getPort()).setObjectStore(counting));
+    Table other =
+        closeLater(configureClient(restarted.getAddress()).setObjectStore(target).build())
+            .loadTable(TABLE);
+
+    List<CompletableFuture<Committed>> commits =
+        IntStream.range(0, appends.size())
+            .mapToObj(index -> appends.get(index).commitBatchAsync(BatchId.of("w" + index, 1)))
+            .toList();
+    for (int count = 0;
+        count < 2000 && commits.stream().filter(CompletableFuture::isDone).count() < 90;
+        count++) {
+      // Each lease takes a log object.
+      other.beginTransaction().close();
+      Thread.sleep(10);
+    }
+    assertThat(commits).filteredOn(CompletableFuture::isDone).hasSizeGreaterThanOrEqualTo(90);
+    released.complete(null);
+
+    for (CompletableFuture<Committed> commit : commits) {
+      if (hasMoved) {
+        assertThatThrownBy(commit::join).hasStackTraceContaining("another store");
+      } else {
+        assertThat(commit.join().version()).isGreaterThan(2);
+      }
+    }
+    assertThat(other.getSnapshot().getRowCount()).isEqualTo(hasMoved ? 1 : 101);
   }
 
   private ObjectStore createOtherStore(boolean isCopy) {

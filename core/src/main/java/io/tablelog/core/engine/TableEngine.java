@@ -23,7 +23,6 @@ import io.tablelog.core.message.HoldResponse;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.message.Refusal;
-import io.tablelog.core.message.StoreCheck;
 import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
@@ -77,6 +76,7 @@ public final class TableEngine implements TableBackend {
   private final VersionResolver versions;
   private final HistoryChecker history;
   private final UpcomingFiles upcomingFiles = new UpcomingFiles();
+  private final StoreCheckQueue storeChecks;
   private final CommitLoop commitLoop;
   private final Checkpointer checkpointer;
   private final SnapshotReader reader;
@@ -124,6 +124,7 @@ public final class TableEngine implements TableBackend {
     reader = new SnapshotReader(follower, probe, versions, log);
     checkpointer =
         new Checkpointer(follower, log, loader, parts, resources, this::commitCheckpointRecord);
+    storeChecks = new StoreCheckQueue(store, scheduler);
     commitLoop =
         new CommitLoop(
             store,
@@ -135,7 +136,7 @@ public final class TableEngine implements TableBackend {
             scheduler,
             settings.serverAddress(),
             isStoreThrottled,
-            checkpointer::handleCreation);
+            this::handleCreation);
     serverAddress = settings.serverAddress();
     server = !serverAddress.isEmpty();
 
@@ -148,23 +149,27 @@ public final class TableEngine implements TableBackend {
     if (!request.hasStoreCheck()) {
       return decideCommit(request, context);
     }
-    return findMissingKey(request)
+    long instanceId = resources.instanceId().get();
+    return storeChecks
+        .checkCommit(request, context, instanceId)
         .thenCompose(
-            missingKey ->
-                missingKey.isPresent()
-                    ? CompletableFuture.completedFuture(
-                        CommitResponse.newBuilder().setMissingKey(missingKey.get()).build())
-                    : decideCommit(request.toBuilder().clearStoreCheck().build(), context))
+            undecided ->
+                undecided
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(
+                        () -> decideCommit(request.toBuilder().clearStoreCheck().build(), context)))
         .thenApply(
-            response ->
-                response.toBuilder().setServerInstanceId(resources.instanceId().get()).build());
+            response -> {
+              if (response.hasRedirectAddress()) {
+                storeChecks.recordRedirect(response.getRedirectAddress());
+              }
+              return response.toBuilder().setServerInstanceId(instanceId).build();
+            });
   }
 
-  private CompletableFuture<Optional<String>> findMissingKey(CommitRequest request) {
-    StoreCheck check = request.getStoreCheck();
-    return check.getChecksObjects() && check.getVerifiedInstanceId() != resources.instanceId().get()
-        ? AddedObjects.findMissingKey(store, request.getRecord().getEntry().getData().getAdded())
-        : CompletableFuture.completedFuture(Optional.empty());
+  private void handleCreation() {
+    storeChecks.recordCreation(follower.getState().position());
+    checkpointer.handleCreation();
   }
 
   private CompletableFuture<CommitResponse> decideCommit(

@@ -152,9 +152,13 @@ final class Route {
 
   /** Returns whether {@code server} has completed another request, and so is only busy. */
   boolean hasAnsweredSince(ServerMonitor server, long sinceNanos) {
+    return server.hasCommittedSince(sinceNanos) || hasServedTableSince(server, sinceNanos);
+  }
+
+  /** Returns whether {@code server} has completed a request of this route. */
+  boolean hasServedTableSince(ServerMonitor server, long sinceNanos) {
     LastAnswer last = lastAnswer;
-    return server.hasCommittedSince(sinceNanos)
-        || (last != null && last.server().equals(server) && last.timeNanos() - sinceNanos > 0);
+    return last != null && last.server().equals(server) && last.timeNanos() - sinceNanos > 0;
   }
 
   /**

@@ -68,6 +68,8 @@ final class RoutingPass<R> {
   private Scheduler.@Nullable Cancellable stallTimer;
   private int redirectCount;
   private boolean awaitsSilentCommitter;
+  private boolean hasCheckedStall;
+  private boolean isOnlyTableStalled;
   private boolean finished;
 
   RoutingPass(
@@ -274,11 +276,22 @@ final class RoutingPass<R> {
         scheduler.scheduleTask(interval, () -> handleEvent(() -> checkStall(interval, startNanos)));
   }
 
+  /**
+   * Commits of other tables show that the server is alive, but this table may be stuck on it. They
+   * excuse it at a commit's first check only.
+   */
   private void checkStall(Duration interval, long startNanos) {
     scheduleStallCheck(interval.multipliedBy(2));
-    if (countLiveAttempts() > 0
-        && attempts.keySet().stream()
-            .noneMatch(server -> route.hasAnsweredSince(server, startNanos))) {
+    boolean isAlive =
+        attempts.keySet().stream().anyMatch(server -> route.hasAnsweredSince(server, startNanos));
+    isOnlyTableStalled =
+        isAlive
+            && hasCheckedStall
+            && route.carriesCommits()
+            && attempts.keySet().stream()
+                .noneMatch(server -> route.hasServedTableSince(server, startNanos));
+    hasCheckedStall = true;
+    if (countLiveAttempts() > 0 && (!isAlive || isOnlyTableStalled)) {
       tryStartCopy();
     }
   }
@@ -353,7 +366,8 @@ final class RoutingPass<R> {
         });
     attempts.forEach(
         (server, attempt) -> {
-          if (attempt.getSentNanos() - winnerSentNanos < 0
+          if (!isOnlyTableStalled
+              && attempt.getSentNanos() - winnerSentNanos < 0
               && !route.hasAnsweredSince(server, winnerSentNanos)) {
             server.markDegraded();
           }

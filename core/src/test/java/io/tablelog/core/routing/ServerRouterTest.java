@@ -177,7 +177,7 @@ class ServerRouterTest {
   }
 
   @Test
-  void asksNoOtherServerWhileTheCommitterCompletesCommitsOfAnotherTable() {
+  void movesOnlyTheStalledTableWhileTheCommitterCompletesCommitsOfAnother() {
     CommitRequest otherCommit =
         IntStream.range(0, 100)
             .mapToObj(index -> "table" + index)
@@ -188,10 +188,12 @@ class ServerRouterTest {
     servers.get(0).latency = Duration.ofSeconds(5);
     CompletableFuture<CommitResponse> delayed = service.submitCommit(COMMIT);
     servers.get(0).latency = Duration.ofMillis(60);
-    while (!delayed.isDone()) {
-      assertThat(awaitResult(service.submitCommit(otherCommit), 200).hasAccepted()).isTrue();
+    for (int elapsedMs = 200; elapsedMs <= 5000; elapsedMs += 200) {
+      assertThat(awaitResult(service.submitCommit(otherCommit), 200))
+          .isEqualTo(servers.get(0).createAcceptance());
+      assertThat(servers.get(1).commits).hasSize(elapsedMs < 1500 ? 0 : 1);
+      assertThat(delayed.isDone()).isEqualTo(elapsedMs > 1500);
     }
-    assertThat(servers.get(1).commits).isEmpty();
   }
 
   @Test

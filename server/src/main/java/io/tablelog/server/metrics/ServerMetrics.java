@@ -189,6 +189,7 @@ public final class ServerMetrics {
           case REFUSAL -> Ascii.toLowerCase(refusal.getReason().name());
           case RETRY_AFTER_MS, MISSING_KEY -> "delayed";
           case PREVIEW -> "previewed";
+          case STORE_PROOF -> "store_proof";
           case REDIRECT_ADDRESS, OUTCOME_NOT_SET -> "redirected";
         };
     commits.labelValues(table, outcome).inc();

@@ -1,8 +1,6 @@
 package io.tablelog.storage;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -20,7 +18,7 @@ public final class BlockingExecutor implements AutoCloseable {
 
   private final ExecutorService threads;
   private final int maxThreadCount;
-  private final Queue<Runnable> queue = new ArrayDeque<>();
+  private final FairQueue<Runnable> queue = new FairQueue<>();
   private int activeThreadCount;
   private volatile boolean closed;
 
@@ -37,19 +35,24 @@ public final class BlockingExecutor implements AutoCloseable {
 
   /** Runs {@code operation}, unless its future is cancelled or this executor is closed first. */
   public <T> CompletableFuture<T> submitOperation(Supplier<T> operation) {
+    return submitOperation("", operation);
+  }
+
+  /** While all threads are busy, the operations of each {@code flow} get an equal share of them. */
+  public <T> CompletableFuture<T> submitOperation(String flow, Supplier<T> operation) {
     CompletableFuture<T> future = new CompletableFuture<>();
     Runnable task = () -> completeFuture(future, operation);
     synchronized (this) {
       if (closed) {
         return CompletableFuture.failedFuture(createClosedException());
       }
-      if (queue.size() >= MAX_QUEUE_LENGTH) {
+      if (queue.getSize() >= MAX_QUEUE_LENGTH) {
         return CompletableFuture.failedFuture(
             new StorageException(
                 MAX_QUEUE_LENGTH + " storage operations are already queued", true));
       }
       if (activeThreadCount == maxThreadCount) {
-        queue.add(task);
+        queue.addElement(flow, task);
         return future;
       }
       activeThreadCount++;
@@ -114,7 +117,7 @@ public final class BlockingExecutor implements AutoCloseable {
   }
 
   private synchronized @Nullable Runnable pollQueue() {
-    Runnable task = queue.poll();
+    Runnable task = queue.pollElement();
     if (task == null) {
       activeThreadCount--;
     }

@@ -77,12 +77,14 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Optional<StoredObject>> getObject(String key) {
-    return readExecutor.submitOperation(() -> objects.getObject(resolveKey(key)));
+    return ReadLimiter.submitRead(readExecutor, key, () -> objects.getObject(resolveKey(key)));
   }
 
   @Override
   public CompletableFuture<byte[]> getRange(String key, long offset, int length) {
-    return readExecutor.submitOperation(
+    return ReadLimiter.submitRead(
+        readExecutor,
+        key,
         () -> {
           ObjectKeys.validateRange(key, offset, length);
           return objects
@@ -93,7 +95,9 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Optional<ObjectInfo>> headObject(String key) {
-    return readExecutor.submitOperation(
+    return ReadLimiter.submitRead(
+        readExecutor,
+        key,
         () ->
             objects
                 .headObject(resolveKey(key))
@@ -125,7 +129,9 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Optional<String>> findEtag(String key) {
-    return readExecutor.submitOperation(
+    return ReadLimiter.submitRead(
+        readExecutor,
+        key,
         () ->
             Retries.retryOperation(() -> objects.headObject(resolveKey(key)))
                 .map(response -> response.eTag()));
