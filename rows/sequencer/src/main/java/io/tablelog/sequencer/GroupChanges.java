@@ -68,6 +68,15 @@ final class GroupChanges {
     return List.of(states);
   }
 
+  /** Returns the highest mean size of a change among the batches, and at least 1. */
+  long estimateRowByteCount() {
+    return 1
+        + batches.stream()
+            .mapToLong(batch -> batch.getByteCount() / Math.max(1, batch.getChangeCount()))
+            .max()
+            .orElse(0);
+  }
+
   boolean hasSequenceColumn() {
     return hasSequenceColumn;
   }

@@ -3,18 +3,25 @@ package io.tablelog.sequencer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.parquet.batch.ColumnVector;
 import io.tablelog.parquet.batch.RowBatch;
+import io.tablelog.parquet.copy.RowOrder;
 import io.tablelog.parquet.read.DataFileReader;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.write.TableWriter;
 import io.tablelog.sequencer.index.StoredRow;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -24,6 +31,7 @@ final class NewRowWriter {
   private static final int MAX_PARTITION_COUNT = 10_000;
 
   private static final long MAX_BUFFERED_BYTE_COUNT = 16 << 20;
+  private static final int MAX_BUFFERED_ROW_COUNT = 1 << 14;
 
   private final GroupChanges changes;
   private final TableWriter writer;
@@ -48,17 +56,25 @@ final class NewRowWriter {
 
   void writeRows(TableReader reader) {
 
+    List<KeyState> completeRows = new ArrayList<>();
     Map<DataFile, Map<Integer, KeyState>> partialRows = new TreeMap<>();
     // Sorted keys compress better, and give a lookup narrow page bounds.
-    for (int keyNumber : changes.getKeys().sortKeys()) {
+    for (int keyNumber : sortKeys()) {
       KeyState state = changes.getState(keyNumber);
       if (state.hasNewRow() && state.keepsOldValues()) {
         StoredRow old = requireNonNull(state.findOldRow());
         partialRows.computeIfAbsent(old.file(), file -> new HashMap<>()).put(old.position(), state);
       } else if (state.hasNewRow()) {
-        writeRow(state, null, 0);
+        completeRows.add(state);
       }
     }
+    int maxRowCount =
+        (int)
+            Longs.constrainToRange(
+                MAX_BUFFERED_BYTE_COUNT / changes.estimateRowByteCount(),
+                1,
+                MAX_BUFFERED_ROW_COUNT);
+    Lists.partition(completeRows, maxRowCount).forEach(states -> writeBatch(states, null));
     reader
         .openFiles(
             List.copyOf(partialRows.keySet()),
@@ -68,44 +84,61 @@ final class NewRowWriter {
                     Ints.toArray(requireNonNull(partialRows.get(file)).keySet())))
         .forEachRemaining(
             rows -> writePartialRows(rows, requireNonNull(partialRows.get(rows.getFile()))));
-    flushRows();
+    writer.finishOpenFiles(ParallelColumns.LOOP);
+  }
+
+  /** Leaves out the columns that are constant in each file, whose many ties make a sort slow. */
+  private int[] sortKeys() {
+    TableDefinition definition = changes.getDefinition();
+    List<Field> constants =
+        definition.getPartitionSpec().listIdentityColumns(definition.getSchema());
+    RowBatch keys = changes.getKeys().getKeys();
+    int[] columns =
+        IntStream.range(0, keys.getFields().size())
+            .filter(column -> !constants.contains(keys.getFields().get(column)))
+            .toArray();
+    return columns.length == 0
+        ? changes.getKeys().sortKeys()
+        : new RowOrder(columns).sortRows(keys);
   }
 
   private void writePartialRows(DataFileReader oldRows, Map<Integer, KeyState> statesByPosition) {
     for (RowBatch batch = oldRows.readBatch(); batch != null; batch = oldRows.readBatch()) {
-      for (int index = 0; index < batch.getRowCount(); index++) {
-        writeRow(requireNonNull(statesByPosition.get(oldRows.getPosition(index))), batch, index);
-      }
+      writeBatch(
+          IntStream.range(0, batch.getRowCount())
+              .mapToObj(index -> requireNonNull(statesByPosition.get(oldRows.getPosition(index))))
+              .toList(),
+          batch);
     }
   }
 
-  private void writeRow(KeyState state, @Nullable RowBatch oldValues, int oldIndex) {
-    for (int column = 0; column < batchColumns.length; column++) {
-      KeyState.Upsert upsert = state.findUpsert(batchColumns[column]);
+  private void copyColumn(int column, List<KeyState> states, @Nullable RowBatch oldValues) {
+    ColumnVector values = output.getColumn(column);
+    for (int index = 0; index < states.size(); index++) {
+      KeyState.Upsert upsert = states.get(index).findUpsert(batchColumns[column]);
       if (upsert != null) {
-        output
-            .getColumn(column)
-            .appendValue(upsert.rows.getColumn(batchColumns[column]), upsert.rowIndex);
+        values.appendValue(upsert.rows.getColumn(batchColumns[column]), upsert.rowIndex);
       } else if (oldValues != null) {
-        output.getColumn(column).appendValue(oldValues.getColumn(column), oldIndex);
+        values.appendValue(oldValues.getColumn(column), index);
       } else {
-        output.getColumn(column).appendNull();
+        values.appendNull();
       }
-    }
-    // The commit replaces a null with a new row id, and with its own version.
-    StoredRow old = state.findOldRow();
-    output
-        .getColumn(batchColumns.length)
-        .appendObject(old == null || old.rowId() == StoredRow.NO_ROW_ID ? null : old.rowId());
-    output.getColumn(batchColumns.length + 1).appendNull();
-    output.finishRows(1);
-    if (output.getRowCount() == RowBatch.TARGET_ROW_COUNT
-        || output.getByteCount() > MAX_BUFFERED_BYTE_COUNT) {
-      flushRows();
     }
   }
 
-  private void flushRows() {
+  /** {@code oldValues} has the old row of each of {@code states}, or is null if they need none. */
+  private void writeBatch(List<KeyState> states, @Nullable RowBatch oldValues) {
+    ParallelColumns.LOOP.forEachColumn(
+        batchColumns.length, column -> copyColumn(column, states, oldValues));
+    for (KeyState state : states) {
+      // The commit replaces a null with a new row id, and with its own version.
+      StoredRow old = state.findOldRow();
+      output
+          .getColumn(batchColumns.length)
+          .appendObject(old == null || old.rowId() == StoredRow.NO_ROW_ID ? null : old.rowId());
+      output.getColumn(batchColumns.length + 1).appendNull();
+    }
+    output.finishRows(states.size());
     writer.writeBatch(output);
     output.clearRows();
     checkPartitionCount(writer);

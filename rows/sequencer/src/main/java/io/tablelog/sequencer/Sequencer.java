@@ -199,7 +199,8 @@ public final class Sequencer implements AutoCloseable {
       CompletableFuture<GroupEdits> edits = new CompletableFuture<>();
       previousCommit =
           CompletableFuture.runAsync(() -> commitGroup(group, prepared, edits::complete), THREADS)
-              .whenComplete((unused, failure) -> edits.complete(GroupEdits.NONE));
+              .whenComplete((unused, failure) -> edits.complete(GroupEdits.NONE))
+              .thenRun(transactions::openLeasesAhead);
       previousEdits = edits.join();
     }
     previousCommit.join();

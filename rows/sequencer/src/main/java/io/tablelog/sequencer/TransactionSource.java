@@ -3,9 +3,9 @@ package io.tablelog.sequencer;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.parquet.store.Transfers;
-import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 
 /**
@@ -18,7 +18,7 @@ final class TransactionSource {
 
   private final Table table;
   private final Executor executor;
-  private final Queue<CompletableFuture<Transaction>> prepared = new ArrayDeque<>();
+  private final Queue<CompletableFuture<Transaction>> prepared = new ConcurrentLinkedQueue<>();
   private boolean isBusy;
 
   TransactionSource(Table table, Executor executor) {
@@ -27,15 +27,22 @@ final class TransactionSource {
   }
 
   /** Returns a transaction whose read version may be a few seconds old. */
-  synchronized Transaction beginTransaction() {
+  Transaction beginTransaction() {
     CompletableFuture<Transaction> next = prepared.poll();
+
+    return next == null || next.isCompletedExceptionally()
+        ? table.beginTransaction()
+        : Transfers.awaitResult(next);
+  }
+
+  /**
+   * Must follow each commit. An opening directly before one would make it wait for a log object.
+   */
+  synchronized void openLeasesAhead() {
     while (isBusy && prepared.size() < PREPARED_COUNT) {
       prepared.add(CompletableFuture.supplyAsync(table::beginTransaction, executor));
     }
     isBusy = true;
-    return next == null || next.isCompletedExceptionally()
-        ? table.beginTransaction()
-        : Transfers.awaitResult(next);
   }
 
   /** Closes the prepared transactions, so that an idle sequencer pins no version. */

@@ -53,6 +53,17 @@ final class ColumnEncoder {
     }
   }
 
+  /** Encodes the buffered values. */
+  void finishPages() throws IOException {
+    try {
+      for (ChunkEncoder chunk : chunks) {
+        chunk.finishPage();
+      }
+    } catch (IllegalArgumentException e) {
+      throw addColumnName(e);
+    }
+  }
+
   List<ChunkEncoder.WrittenChunk> writeChunks(FileContent output) throws IOException {
     try {
       List<ChunkEncoder.WrittenChunk> written = new ArrayList<>();

@@ -101,6 +101,11 @@ public final class FileEncoder {
     }
   }
 
+  /** Does most of the work of finishing a small file, with {@code loop}. */
+  void finishPages(ColumnLoop loop) throws IOException {
+    loop.forEachColumn(columns.size(), index -> columns.get(index).finishPages());
+  }
+
   public long getRowCount() {
     return rowCount;
   }

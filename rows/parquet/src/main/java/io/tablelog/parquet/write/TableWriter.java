@@ -172,10 +172,16 @@ public final class TableWriter implements AutoCloseable {
 
   /** Finishes the open files, so that later rows go to new ones. */
   public void finishOpenFiles() {
+    finishOpenFiles(ColumnLoop.SEQUENTIAL);
+  }
+
+  /** Like the other form, but lets {@code loop} encode the columns of each file concurrently. */
+  public void finishOpenFiles(ColumnLoop loop) {
     flushPendingRows();
     try {
       encodeDeferredRows(/* finishesFiles= */ true);
       for (Partition partition : List.copyOf(openFiles.keySet())) {
+        requireNonNull(openFiles.get(partition)).finishPages(loop);
         finishFile(partition);
       }
     } catch (IOException e) {

@@ -34,6 +34,9 @@ final class IndexedFile {
   private static final int OVERHEAD_BYTE_COUNT = 1024;
   private static final int RANGE_BYTE_COUNT = 192;
 
+  /** Fewer probes take less time than waking another thread. */
+  private static final int MIN_PARALLEL_KEY_COUNT = 512;
+
   /** A range of the layout. The file's lock guards its mutable fields. */
   private static final class Slot {
     final PageBounds range;
@@ -107,7 +110,7 @@ final class IndexedFile {
       lastSearchNumber = searchNumber;
       Map<Slot, ImmutableIntArray> selected = selectSlots(keys);
       if (!slots.isEmpty() && selected.keySet().stream().allMatch(slot -> slot.segment != null)) {
-        return probeSlots(selected, keys);
+        return probeSlots(selected, keys, executor);
       }
     }
     return completedFuture(file)
@@ -153,17 +156,20 @@ final class IndexedFile {
 
   /** The result keeps no segment, so those that exceed the memory are freed one by one. */
   private static CompletableFuture<List<KeySegment.Match>> probeSlots(
-      Map<Slot, ImmutableIntArray> selected, @Nullable KeySelection keys) {
+      Map<Slot, ImmutableIntArray> selected, @Nullable KeySelection keys, Executor executor) {
     List<CompletableFuture<List<KeySegment.Match>>> probes = new ArrayList<>();
     selected.forEach(
         (slot, keyNumbers) ->
             probes.add(
                 requireNonNull(slot.segment)
-                    .thenApply(
+                    .thenApplyAsync(
                         segment ->
                             keys == null
                                 ? List.of()
-                                : segment.findMatches(keys.getKeys(), keyNumbers))));
+                                : segment.findMatches(keys.getKeys(), keyNumbers),
+                        keyNumbers.length() < MIN_PARALLEL_KEY_COUNT
+                            ? MoreExecutors.directExecutor()
+                            : executor)));
     return Futures.collectResults(probes)
         .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
   }
@@ -184,7 +190,7 @@ final class IndexedFile {
           loads.add(new Load(slot, slot.segment));
         }
       }
-      matches = probeSlots(selected, keys);
+      matches = probeSlots(selected, keys, MoreExecutors.directExecutor());
     }
     var tasks =
         FileGroups.splitByWeight(

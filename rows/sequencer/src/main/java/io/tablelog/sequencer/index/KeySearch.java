@@ -83,15 +83,15 @@ public final class KeySearch {
                     .readPositions(
                         files, file -> requireNonNull(indexedFiles.get(file)).listKnownPositions()))
             .iterator();
-    List<StoredRow> rows = new ArrayList<>();
+    List<Supplier<List<StoredRow>>> filters = new ArrayList<>();
     for (DataFile file : files) {
       IndexedFile indexed = requireNonNull(indexedFiles.get(file));
       DeletedPositions deleted = vectors.next();
       indexed.readPositions = deleted;
-      collectRows(
-          file, deleted, Transfers.awaitResult(requireNonNull(matchesByFile.get(indexed))), rows);
+      var matches = Transfers.awaitResult(requireNonNull(matchesByFile.get(indexed)));
+      filters.add(() -> selectRows(file, deleted, matches));
     }
-    return rows;
+    return filters.parallelStream().map(Supplier::get).flatMap(List::stream).toList();
   }
 
   /** Returns empty if no key belongs to the partition of {@code file}. */
@@ -109,11 +109,9 @@ public final class KeySearch {
     return Optional.of(indexed);
   }
 
-  private void collectRows(
-      DataFile file,
-      DeletedPositions deleted,
-      List<KeySegment.Match> matches,
-      List<StoredRow> rows) {
+  private List<StoredRow> selectRows(
+      DataFile file, DeletedPositions deleted, List<KeySegment.Match> matches) {
+    List<StoredRow> rows = new ArrayList<>();
     boolean holdsMarkers = MarkerFiles.isMarkerFile(file);
     boolean holdsDigests = MarkerFiles.holdsDigests(file);
     OptionalLong firstRowId = file.getAttributes().firstRowId();
@@ -131,6 +129,7 @@ public final class KeySearch {
         }
       }
     }
+    return rows;
   }
 
   private @Nullable KeySelection selectKeys(Partition partition) {
