@@ -195,7 +195,8 @@ class TablelogTable
     if (!session.equals(resolvingSession)) {
       TablelogFormat.checkTargetPath(info.options().get("path"), name, session);
     }
-    return new TablelogWriteBuilder(version, info, /* hasCatalog= */ resolvingSession == null);
+    return new TablelogWriteBuilder(
+        version, info, /* hasCatalog= */ resolvingSession == null, StatementRunner::rerunAppend);
   }
 
   @Override

@@ -79,6 +79,29 @@ final class Backlog {
     }
   }
 
+  /**
+   * Adds the files whose actions depend on source rows with a key of {@code needsEvaluationByHash}.
+   */
+  void outdateRows(Map<Long, Boolean> needsEvaluationByHash) {
+    changes.replaceAll(
+        (path, change) ->
+            new FileChange(
+                change.before(),
+                change.after(),
+                change.actions().outdateRows(needsEvaluationByHash).orElse(change.actions()),
+                change.moveVersion()));
+    affectedFiles.forEach(
+        (path, affected) ->
+            affected
+                .actions()
+                .outdateRows(needsEvaluationByHash)
+                .ifPresent(
+                    actions ->
+                        changes.put(
+                            path, new FileChange(affected.file(), affected.file(), actions, 0))));
+    affectedFiles.keySet().removeAll(changes.keySet());
+  }
+
   boolean isEmpty() {
     return changes.isEmpty();
   }

@@ -1,9 +1,10 @@
 package io.tablelog.planner;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.ImmutableIntArray;
+import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.parquet.store.TaskUploads;
 import io.tablelog.parquet.store.Transfers;
@@ -14,13 +15,10 @@ import io.tablelog.planner.source.MaterializedSource;
 import io.tablelog.planner.source.RowBlock;
 import io.tablelog.planner.source.SourceIndex;
 import io.tablelog.planner.source.SourceLookup;
-import io.tablelog.planner.source.SourceRows;
-import io.tablelog.planner.source.TaskSource;
 import io.tablelog.planner.task.FileActions;
 import io.tablelog.planner.task.FileChange;
 import io.tablelog.planner.task.FileOpener;
 import io.tablelog.planner.task.InsertTask;
-import io.tablelog.planner.task.KeyProbe;
 import io.tablelog.planner.task.MatchCounts;
 import io.tablelog.planner.task.MatchTask;
 import io.tablelog.planner.task.OutputSegment;
@@ -29,12 +27,13 @@ import io.tablelog.planner.task.RowRemover;
 import io.tablelog.planner.task.StatementPlan;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -42,18 +41,20 @@ import org.roaringbitmap.RoaringBitmap;
  * changes only the outputs that it affects.
  */
 final class IncrementalResult {
-  /** Lets even a small driver read all files of a hold at once. */
-  private static final int MIN_DRIVER_CORE_COUNT = 4;
 
-  private final StatementPlan plan;
   private final Execution execution;
   private final MaterializedSource source;
   private final Backlog backlog;
   private final FileEdits edits;
-  private final Supplier<SerializableSupplier<StatementPlan>> broadcastPlan;
   private final FileOpener driverOpener;
   private final MatchCounts matchCounts = new MatchCounts();
   private final List<OutputSegment> insertedSegments = new ArrayList<>();
+
+  /** The source rows whose number of copies has changed since the last round. */
+  private final RoaringBitmap recountedSourceRows = new RoaringBitmap();
+
+  private StatementPlan plan;
+  private @Nullable SerializableSupplier<StatementPlan> broadcastPlan;
   private int roundCount;
 
   IncrementalResult(
@@ -68,7 +69,36 @@ final class IncrementalResult {
     this.backlog = backlog;
     this.edits = edits;
     this.driverOpener = new FileOpener(plan);
-    this.broadcastPlan = Suppliers.memoize(() -> execution.broadcastValue(plan));
+  }
+
+  /** Outdates the inserts and the actions of the source rows whose count has changed. */
+  void setCopyCounts(ImmutableIntArray counts) {
+    ImmutableIntArray previous = plan.copyCounts();
+    if (counts.equals(previous)) {
+      return;
+    }
+    plan = plan.withCopyCounts(counts);
+    broadcastPlan = null;
+    RowBlock rows = source.rows().findRowsInMemory().orElseThrow();
+    // Without a NOT MATCHED BY SOURCE clause, a row that loses all source rows need not be read.
+    boolean selectsRows = !plan.selectable().equals(BoundPredicate.ALWAYS_FALSE);
+    Map<Long, Boolean> needsEvaluationByHash = new HashMap<>();
+    for (int index = 0; index < previous.length(); index++) {
+      if (counts.get(index) != previous.get(index)) {
+        recountedSourceRows.add(index);
+        needsEvaluationByHash.put(rows.getKeyHash(index), selectsRows);
+      }
+    }
+    for (int index = 0; index < previous.length(); index++) {
+      if (counts.get(index) > 0) {
+        needsEvaluationByHash.replace(rows.getKeyHash(index), true);
+      }
+    }
+    backlog.outdateRows(needsEvaluationByHash);
+  }
+
+  boolean hasRecountedSourceRows() {
+    return !recountedSourceRows.isEmpty();
   }
 
   int getRoundCount() {
@@ -98,9 +128,7 @@ final class IncrementalResult {
   private void runInDriver(StatementPlan roundPlan, List<FileChange> changes) {
     RowRemover remover = new RowRemover(roundPlan, roundCount > 1);
     SourceLookup lookup = changes.isEmpty() ? SourceIndex.EMPTY : source.rows().openDriverLookup();
-    int coreCount = Math.max(MIN_DRIVER_CORE_COUNT, Runtime.getRuntime().availableProcessors());
-    try (MatchTask task =
-        new MatchTask(roundPlan, TaskSource.ofLookup(lookup), driverOpener, changes, coreCount)) {
+    try (MatchTask task = MatchTask.createInDriver(roundPlan, lookup, driverOpener, changes)) {
       MatchTask.Effects effects = task.examineRows();
       var writes =
           CompletableFuture.supplyAsync(
@@ -115,31 +143,11 @@ final class IncrementalResult {
   }
 
   private void runOnExecutors(List<FileChange> changes) {
-    SerializableSupplier<StatementPlan> sharedPlan = broadcastPlan.get();
-    var assignments =
-        source
-            .rows()
-            .assignLookups(TaskAssignment.assignChanges(changes, execution), new KeyProbe(plan));
-    List<SerializableSupplier<MatchTask.Result>> tasks = new ArrayList<>();
-    for (SourceRows.Assignment<FileChange> assignment : assignments) {
-      tasks.add(
-          () -> {
-            try (MatchTask task =
-                new MatchTask(
-                    sharedPlan.get(),
-                    assignment.source().get(),
-                    new FileOpener(sharedPlan.get()),
-                    assignment.inputs(),
-                    /* coreCount= */ 1)) {
-              return new MatchTask.Result(
-                  task.examineRows(), task.finishWrites(new RowRemover(sharedPlan.get(), false)));
-            }
-          });
-    }
+    var assignments = TaskAssignment.assignLookups(changes, plan, source, execution);
     List<MatchTask.Result> results =
         runWritingTasks(
             "Changing rows",
-            tasks,
+            MatchTask.createTasks(sharePlan(), assignments),
             result ->
                 Iterables.concat(
                     result.writes().outputs(),
@@ -174,7 +182,7 @@ final class IncrementalResult {
   /** Inserts the source rows that have lost their last match, and retracts obsolete outputs. */
   private void applyEffects(
       StatementPlan roundPlan, List<MatchTask.Effects> effects, RowRemover remover) {
-    RoaringBitmap recounted = new RoaringBitmap();
+    RoaringBitmap recounted = recountedSourceRows.clone();
     for (MatchTask.Effects effect : effects) {
       recounted.or(effect.gained().getMatched());
       recounted.or(effect.lost().getMatched());
@@ -193,14 +201,17 @@ final class IncrementalResult {
       effect.retractions().forEach((path, positions) -> getRetractions.apply(path).or(positions));
     }
     RoaringBitmap unmatchedAfter = matchCounts.filterUnmatched(recounted);
+    RoaringBitmap keptInserts = RoaringBitmap.and(unmatchedBefore, unmatchedAfter);
+    keptInserts.andNot(recountedSourceRows);
+    recountedSourceRows.clear();
     OutputSegment.findOutputs(
         insertedSegments,
-        RoaringBitmap.andNot(unmatchedBefore, unmatchedAfter),
+        RoaringBitmap.andNot(unmatchedBefore, keptInserts),
         (sourceIndex, path, position) -> getRetractions.apply(path).add(position));
 
     var replacements = retractOutputs(retractions, remover);
     try {
-      insertRows(roundPlan, RoaringBitmap.andNot(unmatchedAfter, unmatchedBefore));
+      insertRows(roundPlan, RoaringBitmap.andNot(unmatchedAfter, keptInserts));
     } finally {
       Prefetcher.awaitCompletion(replacements);
     }
@@ -232,10 +243,17 @@ final class IncrementalResult {
       addInserts(InsertTask.insertRows(roundPlan, blocks.get(0).get()));
       return;
     }
-    SerializableSupplier<StatementPlan> sharedPlan = broadcastPlan.get();
+    SerializableSupplier<StatementPlan> sharedPlan = sharePlan();
     List<SerializableSupplier<InsertTask.Result>> tasks = new ArrayList<>();
     blocks.forEach(block -> tasks.add(() -> InsertTask.insertRows(sharedPlan.get(), block.get())));
     runWritingTasks("Inserting rows", tasks, InsertTask.Result::files).forEach(this::addInserts);
+  }
+
+  private SerializableSupplier<StatementPlan> sharePlan() {
+    if (broadcastPlan == null) {
+      broadcastPlan = execution.broadcastValue(plan);
+    }
+    return broadcastPlan;
   }
 
   private void addInserts(InsertTask.Result result) {

@@ -1,5 +1,7 @@
 package io.tablelog.planner;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.CommitOutcomeUnknownException;
@@ -21,7 +23,6 @@ import io.tablelog.planner.source.MaterializedSource;
 import io.tablelog.storage.ObjectNotFoundException;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,20 +31,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowChangeJob extends TableJob {
   private final RedoPolicy policy;
-  private final Function<Transaction, Statement> statementFactory;
+  private final StatementFactory statementFactory;
 
-  /**
-   * Creates a job that does nothing until it is committed.
-   *
-   * @param statementFactory prepares the statement for the transaction's read version, once for
-   *     each run, and never if the batch is committed already. It may add schema changes to the
-   *     transaction.
-   */
+  /** Creates a job that does nothing until it is committed. */
   public RowChangeJob(
-      Table table,
-      String operation,
-      RedoPolicy policy,
-      Function<Transaction, Statement> statementFactory) {
+      Table table, String operation, RedoPolicy policy, StatementFactory statementFactory) {
     super(table, operation);
     this.policy = policy;
     this.statementFactory = statementFactory;
@@ -86,18 +78,32 @@ public final class RowChangeJob extends TableJob {
       if (duplicate.isPresent()) {
         return describeDuplicate(duplicate.get());
       }
-      Reruns reruns = new Reruns(transaction, policy);
-      while (true) {
-        try (Statement statement = statementFactory.apply(transaction)) {
-          return runStatement(transaction, statement, policy, batch);
-        } catch (StaleSourceException e) {
-          reruns.prepareRerun(e);
-        } catch (RuntimeException e) {
-          if (mayFollowCleanup(e)) {
-            checkLeaseIsOpen(transaction, e);
-          }
-          throw e;
+      return runUntilCommitted(transaction, batch);
+    }
+  }
+
+  private JobResult runUntilCommitted(Transaction transaction, @Nullable BatchId batch) {
+    Reruns reruns = new Reruns(transaction, policy, statementFactory);
+    boolean isRerun = statementFactory.hasFailedRun();
+    boolean isOversized = false;
+    while (true) {
+      try (Statement statement =
+          isRerun && !isOversized
+              ? statementFactory.prepareIncrementalStatement(transaction)
+              : statementFactory.prepareStatement(transaction)) {
+        return runStatement(transaction, statement, policy, batch);
+      } catch (StaleSourceException e) {
+        reruns.prepareRerun(e);
+        isRerun = true;
+      } catch (OversizedSourceException e) {
+        checkState(
+            isRerun && !isOversized, "Only an incremental statement may have a source condition");
+        isOversized = true;
+      } catch (RuntimeException e) {
+        if (mayFollowCleanup(e)) {
+          checkLeaseIsOpen(transaction, e);
         }
+        throw e;
       }
     }
   }
@@ -128,8 +134,17 @@ public final class RowChangeJob extends TableJob {
   private static JobResult runStatement(
       Transaction transaction, Statement statement, RedoPolicy policy, @Nullable BatchId batch) {
     Execution execution = new HoldAwareExecution(statement.getExecution(), transaction);
-    try (var source = MaterializedSource.materializeSource(statement, execution, transaction)) {
-      return new StatementRun(transaction, statement, execution, source, policy).runRounds(batch);
+    try (var source =
+            MaterializedSource.materializeSource(
+                statement.getEngine(),
+                statement.findSource().orElse(null),
+                execution,
+                transaction);
+        var targetReads =
+            new TargetReads(
+                statement, transaction.getSnapshot().getDefinition().getSchema(), source)) {
+      return new StatementRun(transaction, statement, execution, source, targetReads, policy)
+          .runRounds(batch);
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.tablelog.planner;
 
+import com.google.common.collect.Iterables;
+import io.tablelog.client.Change;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.core.expression.Predicate;
 import java.util.List;
@@ -11,17 +13,30 @@ final class StaleSourceException extends RuntimeException {
   /** Matches all rows that the statement reads. */
   final Predicate readPredicate;
 
+  /** The number of appends and groups among the commits. */
+  final long streamCommitCount;
+
   private final long version;
 
-  StaleSourceException(Predicate readPredicate, long version) {
-    super(
-        "Version %s changed rows of the target that the statement's source or a subquery reads."
-            .formatted(version));
+  /** At least one of {@code commits} has changed the rows. */
+  StaleSourceException(Predicate readPredicate, List<Change> commits) {
     this.readPredicate = readPredicate;
-    this.version = version;
+    streamCommitCount =
+        commits.stream()
+            .filter(
+                commit ->
+                    !commit.entry().members().isEmpty()
+                        || (commit.entry().removed().fileCount() == 0
+                            && !commit.addedFiles().isEmpty()))
+            .count();
+    version = Iterables.getLast(commits).entry().version();
   }
 
   CommitConflictException toConflict(String remedy) {
-    return new CommitConflictException(getMessage() + " " + remedy, version, List.of());
+    return new CommitConflictException(
+        "A commit up to version %s changed rows of the target that the statement's source or a subquery reads. %s"
+            .formatted(version, remedy),
+        version,
+        List.of());
   }
 }

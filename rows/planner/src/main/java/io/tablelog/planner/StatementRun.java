@@ -1,14 +1,13 @@
 package io.tablelog.planner;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.primitives.ImmutableIntArray;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Change;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Committed;
-import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Transaction;
-import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.StatisticsSelection;
@@ -19,6 +18,7 @@ import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.SchemaChangedException;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.planner.engine.Execution;
+import io.tablelog.planner.engine.RowEngine;
 import io.tablelog.planner.engine.Selection;
 import io.tablelog.planner.engine.Source;
 import io.tablelog.planner.engine.Statement;
@@ -27,7 +27,6 @@ import io.tablelog.planner.task.StatementPlan;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +44,7 @@ final class StatementRun {
   private final RedoPolicy policy;
   private final Snapshot firstSnapshot;
   private final Predicate readPredicate;
-  private final BoundPredicate otherReads;
+  private final TargetReads targetReads;
   private final StatementPlan plan;
   private final Backlog backlog;
   private final FileEdits edits;
@@ -58,19 +57,32 @@ final class StatementRun {
       Statement statement,
       Execution execution,
       MaterializedSource source,
+      TargetReads targetReads,
       RedoPolicy policy) {
     this.transaction = transaction;
     this.statement = statement;
     this.policy = policy;
     firstSnapshot = transaction.getSnapshot();
     readPredicate = Predicates.or(source.keyPredicate(), statement.getSelection().superset());
-    otherReads = statement.getOtherReads().bindToSchema(firstSnapshot.getDefinition().getSchema());
-    plan = createPlan(transaction, statement, source);
+    this.targetReads = targetReads;
+    plan =
+        createPlan(
+            transaction,
+            statement.getEngine(),
+            source,
+            statement.getSelection(),
+            statement.findSource().filter(Source::insertsRows).isPresent()
+                || statement.findSourceCondition().isPresent());
+    targetReads.startTracking(transaction, execution, plan);
     edits = new FileEdits(transaction);
     backlog = new Backlog(plan, edits);
     result = new IncrementalResult(plan, execution, source, backlog, edits);
-    delays = new WriterDelays(transaction, readPredicate, policy, execution.getMaxDriverWeight());
-    transaction.setPreviewListener(result::prefetchFiles);
+    delays = new WriterDelays(transaction, getAllReads(), policy, execution.getMaxDriverWeight());
+    transaction.setPreviewListener(
+        files -> {
+          targetReads.prefetchFiles(files);
+          result.prefetchFiles(files);
+        });
     transaction.setDefinitionCheck(
         current ->
             fitsDefinition(current)
@@ -78,23 +90,27 @@ final class StatementRun {
                 : Optional.of("The statement was planned for an earlier definition"));
   }
 
-  private static StatementPlan createPlan(
-      Transaction transaction, Statement statement, MaterializedSource source) {
+  static StatementPlan createPlan(
+      Transaction transaction,
+      RowEngine engine,
+      MaterializedSource source,
+      Selection selection,
+      boolean countsMatches) {
     TableDefinition definition = transaction.getDefinition();
     Schema schema = definition.getSchema();
-    Selection selection = statement.getSelection();
     return new StatementPlan(
-        statement.getEngine(),
+        engine,
         definition,
         transaction.getFileAllocator(),
         source.keyPredicate().bindToSchema(schema),
         selection.superset().bindToSchema(schema),
         selection.subset().bindToSchema(schema),
         selection.deletesRows(),
-        statement.findSource().filter(Source::insertsRows).isPresent(),
+        countsMatches,
         hasLineage(transaction.getSnapshot()),
         copiesOnWrite(transaction.getSnapshot()),
         System.currentTimeMillis(),
+        ImmutableIntArray.of(),
         /* isInHold= */ false);
   }
 
@@ -126,9 +142,7 @@ final class StatementRun {
   }
 
   private void runFirstRound() {
-    if (!otherReads.equals(BoundPredicate.ALWAYS_FALSE)) {
-      transaction.recordRead(statement.getOtherReads());
-    }
+    result.setCopyCounts(targetReads.getCopyCounts());
     edits.addOutputs(statement.getAddedFiles());
     backlog.addFiles(
         firstSnapshot
@@ -140,7 +154,7 @@ final class StatementRun {
   /** Returns empty if the statement needs another round. */
   private Optional<Committed> tryCommit(@Nullable BatchId batch, boolean isLastPass) {
     boolean dependsOnFileLayout = statement.dependsOnFileLayout();
-    if (dependsOnFileLayout && !otherReads.equals(BoundPredicate.ALWAYS_FALSE)) {
+    if (dependsOnFileLayout && targetReads.hasOtherReads()) {
       transaction.recordFileLayoutRead();
     }
     // A server of an earlier release ignores that declaration.
@@ -170,7 +184,7 @@ final class StatementRun {
       delays.reserveLastRound();
     }
     collectBacklog();
-    if (backlog.isEmpty()) {
+    if (backlog.isEmpty() && !result.hasRecountedSourceRows()) {
       delays.recordRound(0, Duration.ZERO, /* ranInDriver= */ true);
       return Optional.empty();
     }
@@ -214,20 +228,20 @@ final class StatementRun {
   private void advanceReadVersion() {
     List<Change> commits = transaction.advanceReadVersion();
     hasAdvanced = true;
-    for (Change commit : commits) {
-      if ((commit.entry().kind() != HistoryEntry.Kind.COMPACTION || statement.dependsOnFileLayout())
-          && Stream.concat(commit.addedFiles().stream(), commit.removedFiles().stream())
-              .anyMatch(otherReads::mayMatch)) {
-        edits.cancelEdits();
-        throw new StaleSourceException(
-            Predicates.or(readPredicate, statement.getOtherReads()), commit.entry().version());
-      }
-    }
     if (!isPlanValid(transaction.getSnapshot())) {
       edits.cancelEdits();
       throw new SchemaChangedException(transaction.getSnapshot().getVersion());
     }
+    if (!targetReads.applyCommits(commits)) {
+      edits.cancelEdits();
+      throw new StaleSourceException(getAllReads(), commits);
+    }
     commits.forEach(backlog::addCommit);
+    result.setCopyCounts(targetReads.getCopyCounts());
+  }
+
+  private Predicate getAllReads() {
+    return Predicates.or(readPredicate, targetReads.getPredicate());
   }
 
   /** A change of properties is harmless, unless the statement's own commit alters the table. */

@@ -5,7 +5,11 @@ import static java.util.stream.Collectors.groupingBy;
 import io.tablelog.core.file.Partition;
 import io.tablelog.jobs.FileGroups;
 import io.tablelog.planner.engine.Execution;
+import io.tablelog.planner.source.MaterializedSource;
+import io.tablelog.planner.source.SourceRows;
 import io.tablelog.planner.task.FileChange;
+import io.tablelog.planner.task.KeyProbe;
+import io.tablelog.planner.task.StatementPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +25,15 @@ final class TaskAssignment {
   private static final int MAX_SMALL_TASK_COUNT = 16;
 
   private TaskAssignment() {}
+
+  /** Divides {@code changes} among tasks, and gives each task its rows of {@code source}. */
+  static List<SourceRows.Assignment<FileChange>> assignLookups(
+      List<FileChange> changes,
+      StatementPlan plan,
+      MaterializedSource source,
+      Execution execution) {
+    return source.rows().assignLookups(assignChanges(changes, execution), new KeyProbe(plan));
+  }
 
   /**
    * Keeps the files of a partition together, so that few tasks write to it. Files between which

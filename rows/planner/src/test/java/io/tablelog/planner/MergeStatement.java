@@ -5,11 +5,13 @@ import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Value;
 import io.tablelog.planner.engine.Execution;
+import io.tablelog.planner.engine.JoinedRead;
 import io.tablelog.planner.engine.KeyHashes;
 import io.tablelog.planner.engine.RowEngine;
 import io.tablelog.planner.engine.Selection;
 import io.tablelog.planner.engine.SerializableSupplier;
 import io.tablelog.planner.engine.Source;
+import io.tablelog.planner.engine.SourceCondition;
 import io.tablelog.planner.engine.SourceSink;
 import io.tablelog.planner.engine.Statement;
 import java.io.Serializable;
@@ -22,9 +24,34 @@ import java.util.stream.Stream;
 
 /** Presents a {@link Merge} to the planner, and calls {@code roundListener} after each round. */
 record MergeStatement(
-    MergeEngine engine, Execution execution, Predicate otherReads, IntConsumer roundListener)
+    MergeEngine engine,
+    Execution execution,
+    Predicate otherReads,
+    IntConsumer roundListener,
+    Optional<SourceCondition> condition,
+    List<JoinedRead> joinedReads)
     implements Statement, Source {
   private static final int SPLIT_COUNT = 3;
+
+  MergeStatement(
+      MergeEngine engine, Execution execution, Predicate otherReads, IntConsumer roundListener) {
+    this(engine, execution, otherReads, roundListener, Optional.empty(), List.of());
+  }
+
+  MergeStatement withTargetReads(SourceCondition newCondition, List<JoinedRead> reads) {
+    return new MergeStatement(
+        engine, execution, otherReads, roundListener, Optional.of(newCondition), reads);
+  }
+
+  @Override
+  public Optional<SourceCondition> findSourceCondition() {
+    return condition;
+  }
+
+  @Override
+  public List<JoinedRead> listJoinedReads() {
+    return joinedReads;
+  }
 
   @Override
   public RowEngine getEngine() {

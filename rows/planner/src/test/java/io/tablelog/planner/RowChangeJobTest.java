@@ -375,13 +375,22 @@ class RowChangeJobTest {
         new RowChangeJob(
             table.getTable(),
             "merge",
-            RedoPolicy.DEFAULT.withReservation(Duration.ofMinutes(2)),
-            transaction ->
-                new MergeStatement(
+            RedoPolicy.DEFAULT,
+            new StatementFactory() {
+              @Override
+              public Statement prepareStatement(Transaction transaction) {
+                return new MergeStatement(
                     table.createEngine(merge, -1, 1000, true),
                     EXECUTION,
                     Predicates.alwaysTrue(),
-                    commitHolder));
+                    commitHolder);
+              }
+
+              @Override
+              public Duration getRerunReservation() {
+                return Duration.ofMinutes(2);
+              }
+            });
     table.checkSerialResult(merge, job.commitWithoutBatchId().version());
     assertThat(holders).isEmpty();
   }

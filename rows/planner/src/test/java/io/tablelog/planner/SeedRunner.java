@@ -12,6 +12,9 @@ public final class SeedRunner {
     IntSummaryStatistics roundCounts = new IntSummaryStatistics();
     for (long seed = firstSeed; seed < firstSeed + Long.parseLong(arguments[1]); seed++) {
       try (RandomHistory history = new RandomHistory(seed)) {
+        if (seed % 2 == 1) {
+          history.enableTargetQueries();
+        }
         history.runStatements().forEach(result -> roundCounts.accept(result.roundCount()));
       } catch (AssertionError | RuntimeException e) {
         System.out.printf("seed %s: %s%n", seed, e);

@@ -33,6 +33,18 @@ class SerialEquivalenceTest {
   }
 
   @ParameterizedTest
+  @MethodSource("listSeeds")
+  void commitsTheResultOfASerialExecutionIfTheSourceReadsTheTarget(long seed) {
+    try (RandomHistory history = new RandomHistory(seed)) {
+      history.enableTargetQueries();
+      if (seed % 3 == 0) {
+        history.setSortColumn("value");
+      }
+      assertThat(history.runStatements()).isNotEmpty();
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {0, 1, 2})
   void replaysASeed(long seed) {
     assertThat(runSeed(seed)).isEqualTo(runSeed(seed)).anyMatch(result -> result.roundCount() > 1);

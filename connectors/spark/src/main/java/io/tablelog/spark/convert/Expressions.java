@@ -16,6 +16,7 @@ import org.apache.spark.sql.catalyst.expressions.package$;
 import org.apache.spark.sql.catalyst.plans.logical.LocalRelation$;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.Metadata;
 import scala.Option;
 import scala.PartialFunction;
@@ -71,6 +72,11 @@ public final class Expressions {
         Seqs.of(),
         Option.apply(Metadata.empty()),
         Seqs.of());
+  }
+
+  /** Returns a new nullable column that no plan defines. */
+  public static Attribute createParameter(DataType type) {
+    return createAlias(new Literal(null, type)).toAttribute();
   }
 
   public static Project projectColumns(

@@ -8,6 +8,8 @@ import io.tablelog.spark.convert.OpaquePlan;
 import io.tablelog.spark.convert.Seqs;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.AttributeSet;
@@ -24,13 +26,15 @@ import scala.collection.immutable.Seq;
  * evaluated before that, and conditions prune files only after their casts and constants are
  * folded.
  */
-final class ExpressionOptimizer {
+public final class ExpressionOptimizer {
   private ExpressionOptimizer() {}
 
-  static RowChange optimizeExpressions(RowChange change) {
+  /**
+   * Returns a function that maps each of {@code expressions}, by identity, to its optimized form.
+   */
+  public static UnaryOperator<Expression> createOptimizer(Stream<Expression> expressions) {
     List<Expression> inputs =
-        change
-            .listExpressions()
+        expressions
             .filter(input -> !(input instanceof Attribute || input instanceof Literal))
             .toList();
     Seq<Attribute> columns = AttributeSet.apply(Seqs.collect(inputs.stream())).toSeq();
@@ -44,7 +48,7 @@ final class ExpressionOptimizer {
         inputs.stream(),
         Seqs.stream(optimized.output()),
         (input, output) -> outputs.put(input, inlineAliases(output, optimized)));
-    return change.mapExpressions(input -> outputs.getOrDefault(input, input));
+    return input -> outputs.getOrDefault(input, input);
   }
 
   /** The optimizer moves common subexpressions into further projections. */

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.Or;
@@ -40,6 +39,21 @@ public record RowChange(
         false);
   }
 
+  /**
+   * Returns a merge that changes nothing, and keeps all source rows so that their matches count.
+   */
+  public static RowChange ofJoin(LogicalPlan target, LogicalPlan source, Expression condition) {
+    return ofInsertion(
+        target, source, condition, List.of(new Clause(Literal.FalseLiteral(), List.of())));
+  }
+
+  /** Returns a merge that only inserts. */
+  public static RowChange ofInsertion(
+      LogicalPlan target, LogicalPlan source, Expression condition, List<Clause> clauses) {
+    return new RowChange(
+        target, Optional.of(source), condition, List.of(), clauses, List.of(), false);
+  }
+
   /** Returns a DELETE. */
   public static RowChange ofDeletion(RowCondition condition) {
     LogicalPlan target = Expressions.createRelation(condition.schema());
@@ -61,19 +75,23 @@ public record RowChange(
             .flatMap(Clause::listExpressions));
   }
 
-  /** Returns the columns that the planner stores for each source row. */
-  List<Attribute> listSourceColumns() {
-    return source
-        .map(plan -> Expressions.listReadColumns(plan, listExpressions()))
-        .orElse(List.of());
-  }
-
   /** Returns the condition under which a target row changes if no source row matches it. */
   Expression getSelection() {
     return notMatchedBySource.stream()
         .map(Clause::condition)
         .reduce(Or::new)
         .orElse(Literal.FalseLiteral());
+  }
+
+  public RowChange withSource(LogicalPlan plan) {
+    return new RowChange(
+        target,
+        Optional.of(plan),
+        joinCondition,
+        matched,
+        notMatched,
+        notMatchedBySource,
+        checksCardinality);
   }
 
   public RowChange mapExpressions(UnaryOperator<Expression> function) {

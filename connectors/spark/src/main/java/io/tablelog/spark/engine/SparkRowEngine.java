@@ -64,6 +64,7 @@ final class SparkRowEngine implements RowEngine {
   SparkRowEngine(
       TableFiles table,
       RowChange change,
+      List<Attribute> sourceColumns,
       JoinKeys keys,
       BoundPredicate selectable,
       PartitionFilter partitionFilter) {
@@ -81,7 +82,6 @@ final class SparkRowEngine implements RowEngine {
 
     List<Attribute> targetColumns =
         Expressions.listReadColumns(change.target(), change.listTargetRowExpressions());
-    List<Attribute> sourceColumns = change.listSourceColumns();
     UnaryOperator<Expression> binder =
         Expressions.createBinder(
             Stream.concat(targetColumns.stream(), sourceColumns.stream()).toList());

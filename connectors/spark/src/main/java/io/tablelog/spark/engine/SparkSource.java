@@ -1,6 +1,7 @@
 package io.tablelog.spark.engine;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterators;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Value;
@@ -8,11 +9,12 @@ import io.tablelog.planner.engine.KeyHashes;
 import io.tablelog.planner.engine.Source;
 import io.tablelog.planner.engine.SourceSink;
 import io.tablelog.spark.convert.Expressions;
+import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.convert.SparkValues;
+import io.tablelog.spark.read.ReadSet;
 import java.io.Serializable;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -20,7 +22,7 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.types.DataTypeUtils;
 import org.apache.spark.sql.execution.LocalTableScanExec;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
@@ -28,9 +30,8 @@ import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
 
-/** The source query of a merge. A row's encoding is that of {@link UnsafeRow}. */
-final class SparkSource implements Source {
-  private final QueryExecution query;
+/** The source of a merge. A row's encoding is that of {@link UnsafeRow}. */
+abstract class SparkSource implements Source {
   private final Predicate targetPredicate;
   private final SplitScanner scanner;
 
@@ -75,26 +76,80 @@ final class SparkSource implements Source {
     }
   }
 
-  SparkSource(
-      RowChange change,
-      JoinKeys keys,
-      Predicate targetPredicate,
-      Function<LogicalPlan, QueryExecution> planQuery) {
-    List<Attribute> columns = change.listSourceColumns();
-    UnaryOperator<Expression> binder = Expressions.createBinder(columns);
-    this.query =
-        planQuery.apply(
-            Expressions.projectColumns(change.source().orElseThrow(), columns.stream()));
-    this.targetPredicate = targetPredicate;
-    this.scanner =
+  private SparkSource(CompiledChange compiled) {
+    UnaryOperator<Expression> binder = Expressions.createBinder(compiled.sourceColumns);
+    JoinKeys keys = compiled.keys;
+    targetPredicate = compiled.matchable;
+    scanner =
         new SplitScanner(
-            query.analyzed().schema(),
+            DataTypeUtils.fromAttributes(
+                Seqs.collect(
+                    compiled.sourceColumns.stream().map(column -> column.withNullability(true)))),
             binder.apply(keys.getSourceFilter()),
             keys.listKeyFields(),
             keys.listSourceValues().stream().map(binder).toList(),
             keys.findSourceHash().map(binder).orElse(null),
-            !change.notMatched().isEmpty());
+            !compiled.change.notMatched().isEmpty());
   }
+
+  /** Plans the source query of {@code compiled}, and adds what it reads to {@code reads}. */
+  static Source ofQuery(CompiledChange compiled, ReadSet reads) {
+    QueryExecution query =
+        reads.planQuery(
+            Expressions.projectColumns(
+                compiled.change.source().orElseThrow(), compiled.sourceColumns.stream()));
+    return new SparkSource(compiled) {
+      @Override
+      public int getSplitCount() {
+        return isInDriver() ? 1 : query.toRdd().getNumPartitions();
+      }
+
+      @Override
+      <T extends Serializable> List<T> scanSplits(PartitionFunction<InternalRow, T> scan) {
+        if (isInDriver()) {
+          return List.of(
+              scan.computeResult(List.of(query.executedPlan().executeCollect()).iterator()));
+        }
+        return SQLExecution.withNewExecutionId(
+            query,
+            Option.apply("merge source"),
+            () -> PartitionFunction.runJob(query.toRdd(), scan));
+      }
+
+      private boolean isInDriver() {
+        return query.executedPlan() instanceof LocalTableScanExec;
+      }
+    };
+  }
+
+  /** Returns a source of {@code rows}, whose {@code columns} include those of {@code compiled}. */
+  static Source ofRows(CompiledChange compiled, List<Attribute> columns, List<byte[]> rows) {
+    return new SparkSource(compiled) {
+      @Override
+      public int getSplitCount() {
+        return 1;
+      }
+
+      @Override
+      <T extends Serializable> List<T> scanSplits(PartitionFunction<InternalRow, T> scan) {
+        UnsafeProjection projection =
+            UnsafeProjection.create(
+                Seqs.collect(
+                    compiled.sourceColumns.stream().map(Expressions.createBinder(columns))));
+        UnsafeRow input = new UnsafeRow(columns.size());
+        return List.of(
+            scan.computeResult(
+                Iterators.transform(
+                    rows.iterator(),
+                    bytes -> {
+                      input.pointTo(bytes, bytes.length);
+                      return projection.apply(input);
+                    })));
+      }
+    };
+  }
+
+  abstract <T extends Serializable> List<T> scanSplits(PartitionFunction<InternalRow, T> scan);
 
   @Override
   public List<Field> getKeyFields() {
@@ -112,23 +167,8 @@ final class SparkSource implements Source {
   }
 
   @Override
-  public int getSplitCount() {
-    return isInDriver() ? 1 : query.toRdd().getNumPartitions();
-  }
-
-  private boolean isInDriver() {
-    return query.executedPlan() instanceof LocalTableScanExec;
-  }
-
-  @Override
   public <T extends Serializable> List<T> scanRows(SourceSink.Factory<T> sinkFactory) {
     SplitScanner taskScanner = scanner;
-    PartitionFunction<InternalRow, T> scan =
-        rows -> taskScanner.scanSplit(rows, sinkFactory.createSink());
-    if (isInDriver()) {
-      return List.of(scan.computeResult(List.of(query.executedPlan().executeCollect()).iterator()));
-    }
-    return SQLExecution.withNewExecutionId(
-        query, Option.apply("merge source"), () -> PartitionFunction.runJob(query.toRdd(), scan));
+    return scanSplits(rows -> taskScanner.scanSplit(rows, sinkFactory.createSink()));
   }
 }

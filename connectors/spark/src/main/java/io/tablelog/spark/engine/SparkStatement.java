@@ -4,17 +4,19 @@ import io.tablelog.core.expression.PartitionPredicates;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.schema.Schema;
 import io.tablelog.planner.engine.Execution;
+import io.tablelog.planner.engine.JoinedRead;
 import io.tablelog.planner.engine.RowEngine;
 import io.tablelog.planner.engine.Selection;
 import io.tablelog.planner.engine.Source;
+import io.tablelog.planner.engine.SourceCondition;
 import io.tablelog.planner.engine.Statement;
 import io.tablelog.spark.convert.RowCondition;
 import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.session.TableVersion;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 
 /** One attempt at a row change whose expressions need nothing but a target row and a source row. */
@@ -23,6 +25,8 @@ public final class SparkStatement implements Statement {
   private final RowEngine engine;
   private final Optional<Source> source;
   private final Selection selection;
+  private final Optional<SourceCondition> sourceCondition;
+  private final List<JoinedRead> joinedReads;
   private final ReadSet otherReads;
   private final boolean altersSchema;
   private final List<DataFile> addedFiles;
@@ -33,7 +37,22 @@ public final class SparkStatement implements Statement {
       RowChange analyzedChange,
       ReadSet otherReads,
       List<DataFile> addedFiles) {
-    this(target, analyzedChange, PartitionFilter.ALL_ROWS, otherReads, addedFiles);
+    this(
+        target,
+        analyzedChange,
+        PartitionFilter.ALL_ROWS,
+        TargetDependencies.NONE,
+        otherReads,
+        addedFiles);
+  }
+
+  /** Creates a statement that adds no files of its own. */
+  public SparkStatement(
+      TableVersion target,
+      RowChange analyzedChange,
+      TargetDependencies dependencies,
+      ReadSet otherReads) {
+    this(target, analyzedChange, PartitionFilter.ALL_ROWS, dependencies, otherReads, List.of());
   }
 
   /** The change applies only to rows that match {@code partitionFilter}. */
@@ -41,35 +60,44 @@ public final class SparkStatement implements Statement {
       TableVersion target,
       RowChange analyzedChange,
       PartitionFilter partitionFilter,
+      TargetDependencies dependencies,
       ReadSet otherReads,
       List<DataFile> addedFiles) {
-    RowChange change = ExpressionOptimizer.optimizeExpressions(analyzedChange);
-    Schema fileSchema = target.getCommittedSchema();
-    JoinKeys keys = new JoinKeys(change, fileSchema);
-    Predicate matchable =
-        new RowCondition(target.getSchema(), keys.getTargetFilter())
-            .convertConservatively(fileSchema);
-    RowCondition selected = new RowCondition(target.getSchema(), change.getSelection());
-    Predicate selectable = selected.convertConservatively(fileSchema);
-    this.engine =
-        new SparkRowEngine(
-            target.getFiles(),
-            change,
-            keys,
-            selectable.bindToSchema(target.getSchema()),
-            partitionFilter);
-    this.source =
-        change
-            .source()
-            .map(unused -> new SparkSource(change, keys, matchable, otherReads::planQuery));
+    CompiledChange compiled =
+        new CompiledChange(
+            target,
+            analyzedChange,
+            Stream.concat(
+                    Stream.of(dependencies.copyCount()),
+                    dependencies.joins().values().stream().map(RowChange::joinCondition))
+                .toList());
+    this.engine = compiled.createEngine(partitionFilter);
+    this.source = analyzedChange.source().map(unused -> SparkSource.ofQuery(compiled, otherReads));
+    this.sourceCondition =
+        dependencies.hasSourceCondition()
+            ? Optional.of(new SparkSourceCondition(target, dependencies, compiled.sourceColumns))
+            : Optional.empty();
+    this.joinedReads =
+        dependencies.joinedReads().stream()
+            .map(join -> new CompiledChange(target, join, List.of()))
+            .map(
+                join ->
+                    new JoinedRead(
+                        join.createEngine(PartitionFilter.ALL_ROWS),
+                        SparkSource.ofQuery(join, otherReads)))
+            .toList();
     Predicate inPartitions =
         PartitionPredicates.matchPartitions(target.getSchema(), partitionFilter.partitions());
     this.selection =
         new Selection(
-            Predicates.and(inPartitions, selectable),
+            Predicates.and(inPartitions, compiled.selectable),
             Predicates.and(
-                inPartitions, selected.convertExactly(fileSchema).orElse(Predicates.alwaysFalse())),
-            change.notMatchedBySource().stream().allMatch(Clause::deletesRow));
+                inPartitions,
+                compiled
+                    .selection
+                    .convertExactly(target.getCommittedSchema())
+                    .orElse(Predicates.alwaysFalse())),
+            analyzedChange.notMatchedBySource().stream().allMatch(Clause::deletesRow));
     this.otherReads = otherReads;
     this.altersSchema = !target.pendingChanges().isEmpty();
     this.addedFiles = addedFiles;
@@ -83,7 +111,8 @@ public final class SparkStatement implements Statement {
       List<DataFile> addedFiles) {
     RowChange deleteAll =
         RowChange.ofDeletion(new RowCondition(target.getSchema(), Literal.TrueLiteral()));
-    return new SparkStatement(target, deleteAll, partitionFilter, otherReads, addedFiles);
+    return new SparkStatement(
+        target, deleteAll, partitionFilter, TargetDependencies.NONE, otherReads, addedFiles);
   }
 
   @Override
@@ -109,6 +138,16 @@ public final class SparkStatement implements Statement {
   @Override
   public Predicate getOtherReads() {
     return otherReads.getPredicate();
+  }
+
+  @Override
+  public List<JoinedRead> listJoinedReads() {
+    return joinedReads;
+  }
+
+  @Override
+  public Optional<SourceCondition> findSourceCondition() {
+    return sourceCondition;
   }
 
   @Override

@@ -7,7 +7,6 @@ import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.engine.Clause;
 import io.tablelog.spark.engine.RowChange;
 import io.tablelog.spark.session.TableVersion;
-import io.tablelog.spark.session.VersionedTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -71,13 +70,8 @@ record AddedColumns(TableVersion analyzed, Schema currentSchema) {
     return command
             .children()
             .exists(child -> child.output().exists(column -> column.name().equalsIgnoreCase(name)))
-        || (command instanceof MergeIntoTable merge && merge.sourceTable().exists(this::isTarget));
-  }
-
-  private boolean isTarget(LogicalPlan node) {
-    return node instanceof DataSourceV2Relation relation
-        && relation.table() instanceof VersionedTable table
-        && table.getTableVersion().readsHeadOf(analyzed);
+        || (command instanceof MergeIntoTable merge
+            && merge.sourceTable().exists(node -> TargetScan.isTarget(node, analyzed)));
   }
 
   private List<Clause> extendClauses(

@@ -19,6 +19,7 @@ import org.apache.spark.sql.catalyst.expressions.RandStr;
 import org.apache.spark.sql.catalyst.expressions.Randn;
 import org.apache.spark.sql.catalyst.expressions.Uniform;
 import org.apache.spark.sql.catalyst.optimizer.InlineCTE;
+import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.plans.logical.Assignment;
 import org.apache.spark.sql.catalyst.plans.logical.DeleteFromTable;
 import org.apache.spark.sql.catalyst.plans.logical.InsertAction;
@@ -100,6 +101,15 @@ public final class Commands {
 
   /** Converts an analyzed command, whose assignments are in the order of the target's columns. */
   static RowChange convertCommand(LogicalPlan command, Schema schema) {
+    if (command instanceof AppendData append) {
+      List<Expression> values =
+          Seqs.stream(append.query().output()).map(Expression.class::cast).toList();
+      return RowChange.ofInsertion(
+          Expressions.createRelation(schema),
+          append.query(),
+          Literal.FalseLiteral(),
+          List.of(new Clause(Literal.TrueLiteral(), values)));
+    }
     LogicalPlan target = EliminateSubqueryAliases.apply(command.children().head());
     int columnCount = schema.getFields().size();
     if (command instanceof DeleteFromTable delete) {

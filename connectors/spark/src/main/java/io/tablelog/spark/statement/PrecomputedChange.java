@@ -68,7 +68,7 @@ final class PrecomputedChange {
     return new PrecomputedChange(change, version.getSchema()).createMerge(version);
   }
 
-  private static boolean needsQuery(Expression expression, Schema schema) {
+  static boolean needsQuery(Expression expression, Schema schema) {
     return expression.exists(
         node ->
             node instanceof SubqueryExpression

@@ -2,27 +2,36 @@ package io.tablelog.spark.statement;
 
 import com.google.common.base.Suppliers;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.schema.Schema;
+import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.planner.RowChangeJob;
+import io.tablelog.planner.StatementFactory;
 import io.tablelog.planner.engine.Statement;
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.engine.RowChange;
 import io.tablelog.spark.engine.SparkStatement;
+import io.tablelog.spark.engine.TargetDependencies;
 import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
 import io.tablelog.spark.write.BatchIds;
 import io.tablelog.spark.write.WriteOptions;
-import java.util.List;
+import io.tablelog.spark.write.WriteStatements;
+import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.optimizer.ComputeCurrentTime;
 import org.apache.spark.sql.catalyst.plans.logical.AnalysisHelper;
+import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.MergeIntoTable;
 import org.apache.spark.sql.catalyst.plans.logical.UpdateTable;
@@ -30,10 +39,13 @@ import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.CommandExecutionMode;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.jspecify.annotations.Nullable;
 import scala.PartialFunction;
 
-/** Commits a MERGE, UPDATE or DELETE through the row-change planner. */
-public final class StatementRunner {
+/**
+ * Commits a MERGE, an UPDATE, a DELETE or the rerun of an INSERT through the row-change planner.
+ */
+public final class StatementRunner implements StatementFactory {
   private final Supplier<LogicalPlan> command;
   private final TableVersion target;
 
@@ -41,10 +53,19 @@ public final class StatementRunner {
   private final ReadSet microBatchReads;
 
   private final Map<String, String> options;
+  private final Duration rerunReservation = WriteOptions.getRerunReservation();
+
+  /** The failure of the ordinary write, if the command is an INSERT. */
+  private final @Nullable CommitConflictException appendConflict;
+
   private ReadSet lastAttemptReads;
 
   private StatementRunner(
-      TableVersion target, Supplier<LogicalPlan> createCommand, Map<String, String> options) {
+      TableVersion target,
+      Supplier<LogicalPlan> createCommand,
+      Map<String, String> options,
+      @Nullable CommitConflictException appendConflict) {
+    this.appendConflict = appendConflict;
     this.options = options;
     this.lastAttemptReads = ReadSet.createEmpty(target);
     this.command = Suppliers.memoize(createCommand::get);
@@ -72,13 +93,24 @@ public final class StatementRunner {
       Map<String, String> options) {
     target.checkWritable();
     WriteOptions.checkSessionSettings();
-    StatementRunner runner = new StatementRunner(target, createCommand, options);
+    StatementRunner runner = new StatementRunner(target, createCommand, options, null);
     JobResult result =
-        BatchIds.commitJob(
-            new RowChangeJob(target.table(), operation, policy, runner::prepareAttempt), options);
+        BatchIds.commitJob(new RowChangeJob(target.table(), operation, policy, runner), options);
     runner.microBatchReads.recordCommit(result);
     runner.lastAttemptReads.recordCommit(result);
     return result;
+  }
+
+  /** Implements {@link AppendRerun}. */
+  public static JobResult rerunAppend(
+      TableVersion target,
+      AppendData command,
+      Optional<BatchId> batch,
+      CommitConflictException conflict) {
+    StatementRunner runner =
+        new StatementRunner(target, () -> command, WriteStatements.getOptions(command), conflict);
+    Job job = new RowChangeJob(target.table(), "append", RedoPolicy.DEFAULT, runner);
+    return batch.map(job::commitBatch).orElseGet(job::commitWithoutBatchId);
   }
 
   public static String getOperation(LogicalPlan command) {
@@ -88,8 +120,38 @@ public final class StatementRunner {
     return command instanceof UpdateTable ? "update" : "delete";
   }
 
-  private Statement prepareAttempt(Transaction transaction) {
+  @Override
+  public Statement prepareStatement(Transaction transaction) {
+    return prepareAttempt(transaction, /* isIncremental= */ false);
+  }
+
+  @Override
+  public Statement prepareIncrementalStatement(Transaction transaction) {
+    return prepareAttempt(transaction, /* isIncremental= */ target.pendingChanges().isEmpty());
+  }
+
+  @Override
+  public boolean hasFailedRun() {
+    return appendConflict != null;
+  }
+
+  @Override
+  public Duration getRerunReservation() {
+    return rerunReservation;
+  }
+
+  @Override
+  public String describeRemedies() {
+    return "The statement cannot catch up with changes of what it reads from its target. Read the target only in a join or EXISTS by key, or as the max or min of a column, with a source that fits in the driver; or read it with VERSION AS OF, which ignores later commits; or store that query's result in another table first; or set %s to more than the duration of one run, which delays other writers for that long."
+        .formatted(WriteOptions.RERUN_RESERVATION_SETTING);
+  }
+
+  private Statement prepareAttempt(Transaction transaction, boolean isIncremental) {
     Snapshot snapshot = transaction.getSnapshot();
+    if (appendConflict != null
+        && !snapshot.getDefinition().getSchema().equals(target.getSchema())) {
+      throw appendConflict;
+    }
     AddedColumns addedColumns = new AddedColumns(target, snapshot.getDefinition().getSchema());
     TableVersion version =
         addedColumns.canExtend(command.get()) ? target.withSnapshot(snapshot) : target;
@@ -101,14 +163,34 @@ public final class StatementRunner {
     // The source and the clauses are optimized separately, but must agree on the current time.
     LogicalPlan fixedCommand = ComputeCurrentTime.apply(useCachedSource(moveToSnapshot(snapshot)));
     RowChange change =
-        Subqueries.substituteConstants(
-            addedColumns.extendChange(Commands.convertCommand(fixedCommand, target.getSchema())),
-            reads);
-    return new SparkStatement(
-        version,
-        decomposeChange(change, version.getSchema(), snapshot.getVersion()),
-        reads,
-        List.of());
+        addedColumns.extendChange(Commands.convertCommand(fixedCommand, target.getSchema()));
+    UnaryOperator<RowChange> removeSubqueries =
+        input ->
+            decomposeChange(
+                Subqueries.substituteConstants(input, reads),
+                version.getSchema(),
+                snapshot.getVersion());
+    IncrementalChange converted =
+        isIncremental
+            ? AnalysisHelper.allowInvokingTransformsInAnalyzer(
+                () ->
+                    IncrementalChange.convertChange(
+                        change, version.withSnapshot(snapshot), removeSubqueries))
+            : new IncrementalChange(
+                removeSubqueries.apply(change),
+                TargetDependencies.NONE,
+                /* readsByKeyOrExtremum= */ false);
+    Statement statement =
+        new SparkStatement(version, converted.change(), converted.dependencies(), reads);
+    if (appendConflict != null
+        && rerunReservation.isZero()
+        && !(converted.readsByKeyOrExtremum() && reads.isEmpty())) {
+      throw new CommitConflictException(
+          appendConflict.getMessage() + " " + describeRemedies(),
+          appendConflict.getConflictingVersion(),
+          appendConflict.getConflictingFiles());
+    }
+    return statement;
   }
 
   private RowChange decomposeChange(RowChange change, Schema schema, long readVersion) {
@@ -148,14 +230,17 @@ public final class StatementRunner {
 
   /** Spark no longer recognizes a cached plan once the current time in it has been substituted. */
   private static LogicalPlan useCachedSource(LogicalPlan command) {
-    if (!(command instanceof MergeIntoTable merge)) {
+    if (!(command instanceof MergeIntoTable || command instanceof AppendData)) {
       return command;
     }
     QueryExecution source =
         SparkSession.active()
             .sessionState()
-            .executePlan(merge.sourceTable(), CommandExecutionMode.ALL());
+            .executePlan(command.children().last(), CommandExecutionMode.ALL());
     return command.withNewChildren(
-        Seqs.collect(Stream.of(merge.targetTable(), source.withCachedData())));
+        Seqs.collect(
+            Stream.concat(
+                Seqs.stream(command.children()).limit(command.children().size() - 1L),
+                Stream.of(source.withCachedData()))));
   }
 }

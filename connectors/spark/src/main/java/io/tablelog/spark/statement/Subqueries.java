@@ -62,7 +62,7 @@ final class Subqueries {
         && !((SubqueryExpression) node).isCorrelated();
   }
 
-  private static Literal evaluateSubquery(Expression subquery, ReadSet reads) {
+  static Literal evaluateSubquery(Expression subquery, ReadSet reads) {
     LogicalPlan query =
         Expressions.projectColumns(
             new OneRowRelation(), Stream.of(Expressions.createAlias(subquery)));
@@ -147,14 +147,16 @@ final class Subqueries {
    */
   private static boolean allowsDistinct(Attribute key, Expression condition) {
     DataType type = key.dataType();
-    boolean mergesOnlyIdenticalValues =
-        UnsafeRowUtils.isBinaryStable(type)
-            && !type.existsRecursively(
-                member -> member instanceof FloatType || member instanceof DoubleType);
     boolean isOnlyCompared =
         !condition.exists(
             node ->
                 !(node instanceof BinaryComparison) && node.children().exists(key::semanticEquals));
-    return RowOrdering.isOrderable(type) && (mergesOnlyIdenticalValues || isOnlyCompared);
+    return RowOrdering.isOrderable(type) && (mergesOnlyIdenticalValues(type) || isOnlyCompared);
+  }
+
+  static boolean mergesOnlyIdenticalValues(DataType type) {
+    return UnsafeRowUtils.isBinaryStable(type)
+        && !type.existsRecursively(
+            member -> member instanceof FloatType || member instanceof DoubleType);
   }
 }

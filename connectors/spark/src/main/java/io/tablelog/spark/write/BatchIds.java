@@ -177,6 +177,7 @@ public final class BatchIds {
             setting ->
                 setting.getKey().startsWith(prefix)
                     && !setting.getKey().equals(ReadVersions.SETTING)
+                    && !setting.getKey().equals(WriteOptions.RERUN_RESERVATION_SETTING)
                     && !setting.getKey().startsWith(CommitReports.PREFIX)
                     && !STREAM_SETTINGS.contains(setting.getKey()))
         .collect(

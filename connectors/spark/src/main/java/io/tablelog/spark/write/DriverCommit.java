@@ -4,6 +4,7 @@ import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.BatchId;
+import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Committed;
 import io.tablelog.client.DefinitionCheck;
 import io.tablelog.client.FileAllocator;
@@ -17,6 +18,8 @@ import io.tablelog.spark.session.TableVersion;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.apache.spark.sql.catalyst.plans.logical.AppendData;
+import org.apache.spark.sql.catalyst.plans.logical.CollectMetrics;
 import org.jspecify.annotations.Nullable;
 
 /** The driver's side of one commit: a blind append unless the write reads, removes or alters. */
@@ -27,6 +30,7 @@ final class DriverCommit {
   private final @Nullable Replacement replacement;
   private final TableWrite write;
   private OptionalLong committedVersion = OptionalLong.empty();
+  private @Nullable AppendRerun rerun;
 
   /** Begins the commit. It is closed at the latest when this thread's SQL execution ends. */
   DriverCommit(
@@ -59,6 +63,11 @@ final class DriverCommit {
 
   void setDefinitionCheck(DefinitionCheck check) {
     write.setDefinitionCheck(check);
+  }
+
+  /** Lets a conflict start {@code appendRerun}, if the running statement is a single append. */
+  void allowRerun(AppendRerun appendRerun) {
+    rerun = appendRerun;
   }
 
   FileAllocator getFileAllocator() {
@@ -99,6 +108,24 @@ final class DriverCommit {
     if (replacement != null && write instanceof Transaction transaction) {
       return replacement.commitFiles(transaction, target, reads, files, batch);
     }
+    try {
+      return appendFiles(files, batch);
+    } catch (CommitConflictException conflict) {
+      // An observation would describe the rows of the first run.
+      if (rerun != null
+          && !reads.isEmpty()
+          && target.pendingChanges().isEmpty()
+          && DriverResources.getCurrent().findExecution().orElseThrow().normalized()
+              instanceof AppendData command
+          && !command.exists(CollectMetrics.class::isInstance)) {
+        releaseLease();
+        return rerun.rerunAppend(target, command, batch, conflict);
+      }
+      throw conflict;
+    }
+  }
+
+  private JobResult appendFiles(List<DataFile> files, Optional<BatchId> batch) {
     write.addFiles(files);
     Committed committed =
         files.isEmpty() && batch.isEmpty() && target.pendingChanges().isEmpty()

@@ -30,14 +30,20 @@ final class TablelogWrite extends PartitionedWrite implements RetryableWrite {
   private final LogicalWriteInfo info;
   private final String operation;
   private final boolean overwrites;
+  private final AppendRerun rerun;
   private boolean streaming;
   private OptionalLong committedVersion = OptionalLong.empty();
 
   TablelogWrite(
-      TableVersion target, LogicalWriteInfo info, boolean overwrites, boolean hasCatalog) {
+      TableVersion target,
+      LogicalWriteInfo info,
+      boolean overwrites,
+      boolean hasCatalog,
+      AppendRerun rerun) {
     super(target.getDefinition(), info.schema(), hasCatalog);
     this.target = target;
     this.info = info;
+    this.rerun = rerun;
     this.operation = overwrites ? "overwrite" : "append";
     this.overwrites = overwrites;
   }
@@ -79,6 +85,9 @@ final class TablelogWrite extends PartitionedWrite implements RetryableWrite {
         .filter(branch -> branch.target.readsHeadOf(version))
         .forEach(branch -> branch.committedVersion.ifPresent(reads::addOwnCommit));
     DriverCommit commit = new DriverCommit(version, operation, reads, replacement.orElse(null));
+    if (conversion.isEmpty() && options.getFileLimits().equals(FileLimits.DEFAULT)) {
+      commit.allowRerun(rerun);
+    }
     return new FileBatchWrite(
         new TaskWriterFactory(
             version.getFiles(), commit.getFileAllocator(), options.getFileLimits(), conversion),

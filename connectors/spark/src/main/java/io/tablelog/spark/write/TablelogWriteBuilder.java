@@ -13,12 +13,15 @@ public final class TablelogWriteBuilder implements SupportsOverwriteV2, Supports
   private final TableVersion target;
   private final LogicalWriteInfo info;
   private final boolean hasCatalog;
+  private final AppendRerun rerun;
   private boolean overwrites;
 
   /** {@code hasCatalog} is false for DataStreamWriter.start, whose plan names no catalog. */
-  public TablelogWriteBuilder(TableVersion target, LogicalWriteInfo info, boolean hasCatalog) {
+  public TablelogWriteBuilder(
+      TableVersion target, LogicalWriteInfo info, boolean hasCatalog, AppendRerun rerun) {
     this.target = target;
     this.info = info;
+    this.rerun = rerun;
     this.hasCatalog = hasCatalog;
   }
 
@@ -45,6 +48,6 @@ public final class TablelogWriteBuilder implements SupportsOverwriteV2, Supports
 
   @Override
   public Write build() {
-    return new TablelogWrite(target, info, overwrites, hasCatalog);
+    return new TablelogWrite(target, info, overwrites, hasCatalog, rerun);
   }
 }

@@ -4,11 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.spark.convert.RowCondition;
 import io.tablelog.spark.option.OptionSet;
 import io.tablelog.spark.option.OptionSpec;
 import io.tablelog.spark.option.OptionValues;
 import io.tablelog.spark.read.ReadVersions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +22,13 @@ import org.apache.spark.sql.internal.SQLConf;
  * The options of a batch write, with the session settings that other formats use as their defaults.
  */
 public final class WriteOptions {
+  /**
+   * Lets a statement whose reads of its target cannot catch up commit beside streams. It is off by
+   * default, because the streams stall for one run of the statement; set it where they may. See
+   * journal/statements-that-read-their-target.md.
+   */
+  public static final String RERUN_RESERVATION_SETTING = "spark.tablelog.rerunReservation";
+
   private static final OptionSpec<Boolean> SHUFFLE =
       OptionSpec.ofBoolean("shuffle").withAliases("optimizeWrite");
   private static final OptionSpec<String> DISTRIBUTION_MODE =
@@ -77,6 +86,17 @@ public final class WriteOptions {
         !options.overwritesSchema() || !options.overwritesPart(),
         "The write option overwriteSchema requires an overwrite of the whole table");
     return options;
+  }
+
+  /** Returns the session's {@link #RERUN_RESERVATION_SETTING}, or zero. */
+  public static Duration getRerunReservation() {
+    OptionSpec<Duration> setting = OptionSpec.ofDuration(RERUN_RESERVATION_SETTING);
+    Duration duration =
+        OptionSet.of("session setting", setting)
+            .parseOptions(Map.of(setting.name(), SQLConf.get().getConfString(setting.name(), "0s")))
+            .findValue(setting)
+            .orElseThrow();
+    return RedoPolicy.DEFAULT.withReservation(duration).reservation();
   }
 
   /** Refuses Iceberg's write-audit-publish, which promises that readers do not see the commit. */

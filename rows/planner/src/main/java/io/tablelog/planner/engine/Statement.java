@@ -32,6 +32,19 @@ public interface Statement extends AutoCloseable {
     return Predicates.alwaysFalse();
   }
 
+  /**
+   * Returns further reads like {@link #getOtherReads}, which the planner checks by row and not by
+   * statistics.
+   */
+  default List<JoinedRead> listJoinedReads() {
+    return List.of();
+  }
+
+  /** Returns the reads of the target with which the statement can catch up incrementally. */
+  default Optional<SourceCondition> findSourceCondition() {
+    return Optional.empty();
+  }
+
   /** Returns whether a compaction also changes the result of {@link #getOtherReads}. */
   default boolean dependsOnFileLayout() {
     return false;

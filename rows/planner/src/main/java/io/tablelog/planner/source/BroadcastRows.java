@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,11 @@ final class BroadcastRows implements SourceRows {
     }
     SerializableSupplier<IndexedBlock> shared = broadcast.get();
     return () -> TaskSource.ofLookup(shared.get().getIndex());
+  }
+
+  @Override
+  public Optional<RowBlock> findRowsInMemory() {
+    return Optional.of(block.rows);
   }
 
   @Override

@@ -11,8 +11,8 @@ import io.tablelog.core.schema.PartitionField;
 import io.tablelog.planner.engine.Execution;
 import io.tablelog.planner.engine.RowEngine;
 import io.tablelog.planner.engine.Source;
-import io.tablelog.planner.engine.Statement;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A source that has been scanned, once. Its rows have indexes from 0.
@@ -24,14 +24,12 @@ public record MaterializedSource(int rowCount, Predicate keyPredicate, SourceRow
   private static final long MAX_BROADCAST_BYTE_COUNT = 1 << 30;
 
   /**
-   * Scans the source of {@code statement}, if it has one, and keeps it in memory if it fits and
-   * otherwise in the table's store.
+   * Scans {@code source}, if there is one, and keeps it in memory if it fits and otherwise in the
+   * table's store.
    */
   public static MaterializedSource materializeSource(
-      Statement statement, Execution execution, TableWrite write) {
-    RowEngine engine = statement.getEngine();
+      RowEngine engine, @Nullable Source source, Execution execution, TableWrite write) {
     InsertPartitioner partitioner = new InsertPartitioner(engine, write.getDefinition());
-    Source source = statement.findSource().orElse(null);
     if (source == null) {
       return new MaterializedSource(
           0, Predicates.alwaysFalse(), new BroadcastRows(new RowBlock(), partitioner, execution));
@@ -68,7 +66,7 @@ public record MaterializedSource(int rowCount, Predicate keyPredicate, SourceRow
       rowCount += split.rowCount();
     }
     Predicate keyPredicate =
-        rowCount == 0
+        splits.stream().noneMatch(SplitCollector.Split::hasMatchableRows)
             ? Predicates.alwaysFalse()
             : Predicates.and(
                 source.getTargetPredicate(),

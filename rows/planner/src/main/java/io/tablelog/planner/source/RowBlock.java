@@ -37,7 +37,7 @@ public final class RowBlock implements Serializable {
 
   private int rowCount;
 
-  RowBlock() {
+  public RowBlock() {
     this(256);
   }
 
@@ -87,7 +87,7 @@ public final class RowBlock implements Serializable {
     return (int) INTS.get(bytes, offsets[ordinal]);
   }
 
-  long getKeyHash(int ordinal) {
+  public long getKeyHash(int ordinal) {
     return (long) LONGS.get(bytes, offsets[ordinal] + HASH_OFFSET);
   }
 

@@ -3,6 +3,7 @@ package io.tablelog.planner.source;
 import io.tablelog.planner.engine.SerializableSupplier;
 import java.io.Serializable;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -27,6 +28,11 @@ public interface SourceRows extends AutoCloseable {
   /** Gives each of {@code groups} its source rows, and splits those that would have too many. */
   <T extends Serializable> List<Assignment<T>> assignLookups(
       List<List<T>> groups, KeyScanner<T> scanner);
+
+  /** Returns all rows by source index, if the driver holds them. */
+  default Optional<RowBlock> findRowsInMemory() {
+    return Optional.empty();
+  }
 
   /** Returns a lookup for use in the driver. The first call may take long. */
   SourceLookup openDriverLookup();

@@ -17,10 +17,15 @@ final class SplitCollector implements SourceSink<SplitCollector.Split> {
   private final RunWriter writer;
   private final List<KeySummary> keySummaries;
   private int rowCount;
+  private boolean hasMatchableRows;
 
   /** A split's rows, with source indexes from 0. They are all inline, or all in runs. */
   record Split(
-      int rowCount, RowBlock inlineRows, List<SortedRun> runs, List<KeySummary> keySummaries)
+      int rowCount,
+      RowBlock inlineRows,
+      List<SortedRun> runs,
+      List<KeySummary> keySummaries,
+      boolean hasMatchableRows)
       implements Serializable {
     long getByteCount() {
       return inlineRows.getByteCount() + runs.stream().mapToLong(SortedRun::getByteCount).sum();
@@ -38,6 +43,7 @@ final class SplitCollector implements SourceSink<SplitCollector.Split> {
     for (int index = 0; index < keySummaries.size(); index++) {
       keySummaries.get(index).addValue(keyValues[index]);
     }
+    hasMatchableRows = true;
     addRecord(keyHash, row);
   }
 
@@ -51,10 +57,11 @@ final class SplitCollector implements SourceSink<SplitCollector.Split> {
     keySummaries.forEach(KeySummary::mergeRanges);
     RowBlock block = writer.prepareBlock();
     if (block.getRowCount() < rowCount || block.getByteCount() > maxInlineByteCount) {
-      return new Split(rowCount, new RowBlock(), writer.finishRuns(), keySummaries);
+      return new Split(
+          rowCount, new RowBlock(), writer.finishRuns(), keySummaries, hasMatchableRows);
     }
     block.trimBytes();
-    return new Split(rowCount, block, List.of(), keySummaries);
+    return new Split(rowCount, block, List.of(), keySummaries, hasMatchableRows);
   }
 
   private void addRecord(long keyHash, byte[] row) {

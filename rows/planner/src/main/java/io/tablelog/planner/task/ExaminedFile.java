@@ -3,6 +3,7 @@ package io.tablelog.planner.task;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.Transfers;
+import io.tablelog.planner.source.KeyCandidates;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -19,7 +20,7 @@ final class ExaminedFile {
   /** The positions that the read version's vector deletes. */
   final RoaringBitmap deleted;
 
-  /** Live rows that the statement has not examined. */
+  /** Live rows that the statement has not examined, or must evaluate again. */
   final RoaringBitmap appeared;
 
   /** Rows with an action that are no longer live in this file. */
@@ -31,6 +32,10 @@ final class ExaminedFile {
   final RoaringBitmap matched;
   final List<OutputSegment> segments;
 
+  /** Rows whose source rows have changed. They keep their matches, and lose their actions. */
+  final RoaringBitmap outdated;
+
+  private final List<KeyCandidates> keys;
   private final RoaringBitmap live;
 
   private ExaminedFile(FileChange change, RoaringBitmap deletedBefore, RoaringBitmap deletedAfter) {
@@ -42,6 +47,23 @@ final class ExaminedFile {
     matched = change.actions().matched().toBitmap();
     segments = new ArrayList<>(change.actions().segments());
     vanished = RoaringBitmap.andNot(RoaringBitmap.or(changed, matched), live);
+    KeyedRows keyedRows = change.actions().keyedRows();
+    keys = new ArrayList<>(keyedRows.keys());
+    outdated = keyedRows.outdated().toBitmap();
+    changed.andNot(outdated);
+    appeared.or(RoaringBitmap.and(keyedRows.reevaluated().toBitmap(), live));
+  }
+
+  /** A row that is evaluated again gains its matches a second time, so it also loses them. */
+  RoaringBitmap findLostMatches() {
+    return RoaringBitmap.and(
+        RoaringBitmap.or(vanished, appeared), change.actions().matched().toBitmap());
+  }
+
+  void addKeys(KeyMatches matches) {
+    if (!matched.contains(matches.toBitmap())) {
+      keys.add(new KeyCandidates(matches.positions().trimmed(), matches.keyHashes().trimmed()));
+    }
   }
 
   /** Reads the old and the new vectors of {@code changes}, with few requests. */
@@ -73,7 +95,8 @@ final class ExaminedFile {
     return new FileActions(
         new PackedBitmap(RoaringBitmap.and(changed, live)),
         new PackedBitmap(RoaringBitmap.and(matched, live)),
-        segments);
+        segments,
+        keys.isEmpty() ? KeyedRows.NONE : KeyedRows.ofKeys(keys));
   }
 
   private static RoaringBitmap getLivePositions(@Nullable DataFile file, RoaringBitmap deleted) {

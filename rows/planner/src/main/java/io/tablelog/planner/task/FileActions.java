@@ -2,6 +2,8 @@ package io.tablelog.planner.task;
 
 import java.io.Serializable;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * What a statement does with the live rows of one target file.
@@ -9,15 +11,24 @@ import java.util.List;
  * @param changed the positions that it deletes or updates
  * @param matched the positions that keep a source row from being inserted
  * @param segments where the updated rows are
+ * @param keyedRows empty unless the source has a condition
  */
-public record FileActions(PackedBitmap changed, PackedBitmap matched, List<OutputSegment> segments)
+public record FileActions(
+    PackedBitmap changed, PackedBitmap matched, List<OutputSegment> segments, KeyedRows keyedRows)
     implements Serializable {
   public static final FileActions NONE =
-      new FileActions(PackedBitmap.EMPTY, PackedBitmap.EMPTY, List.of());
+      new FileActions(PackedBitmap.EMPTY, PackedBitmap.EMPTY, List.of(), KeyedRows.NONE);
 
   public FileActions {
     matched = matched.shareWith(changed);
     segments = segments.stream().map(segment -> segment.shareOrigins(changed)).toList();
+  }
+
+  /** Marks the rows that have a key of {@code needsEvaluationByHash}, if there are any. */
+  public Optional<FileActions> outdateRows(Map<Long, Boolean> needsEvaluationByHash) {
+    return keyedRows
+        .outdateRows(needsEvaluationByHash)
+        .map(rows -> new FileActions(changed, matched, segments, rows));
   }
 
   /** Returns whether the statement's result is independent of the file's rows. */

@@ -40,6 +40,7 @@ public record FileChange(
         restoredCount > 0
             ? restoredCount
             : Math.min(-restoredCount, actions.matched().getView().getLongCardinality());
+    rowCount += actions.keyedRows().reevaluated().getView().getLongCardinality();
     return Math.min(weight, OPEN_WEIGHT * (1 + rowCount));
   }
 

@@ -32,11 +32,11 @@ public final class FileOpener {
     prefetchedFiles = reads;
   }
 
-  TableReader getReader() {
+  public TableReader getReader() {
     return reader;
   }
 
-  TargetFile openFile(DataFile file) {
+  public TargetFile openFile(DataFile file) {
     CompletableFuture<OpenedFile> prefetched = prefetchedFiles.get(file.getPhysicalPath());
     if (prefetched == null) {
       return TargetFile.openFile(reader, file);

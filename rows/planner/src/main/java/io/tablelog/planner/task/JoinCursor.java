@@ -22,6 +22,7 @@ final class JoinCursor {
   /** The most pairs of rows that one file may compare for one key. */
   private static final long MAX_PAIR_COUNT = 10_000_000_000L;
 
+  private final StatementPlan plan;
   private final TargetCursor target;
   private final IntIterator positions;
   private final KeyMatches keyMatches;
@@ -49,13 +50,15 @@ final class JoinCursor {
   }
 
   /** Opens the rows at {@code positions}. Only those among {@code keyMatches} can match. */
-  JoinCursor(RowEngine engine, TargetFile file, RoaringBitmap positions, KeyMatches keyMatches) {
+  JoinCursor(StatementPlan plan, TargetFile file, RoaringBitmap positions, KeyMatches keyMatches) {
+    RowEngine engine = plan.engine();
+    this.plan = plan;
     this.target = engine.openCursor(file, positions);
     this.positions = positions.getIntIterator();
     this.keyMatches = keyMatches;
     this.chains = new ChainReader(keyMatches);
     this.maxMatchCount = engine.getMaxMatchCount();
-    this.matchesByKeysAlone = engine.matchesByKeysAlone();
+    this.matchesByKeysAlone = engine.matchesByKeysAlone() && !plan.hasSourceCondition();
   }
 
   /** Moves to the next row, if there is one. All matches have been reported once there is none. */
@@ -67,6 +70,7 @@ final class JoinCursor {
     position = positions.next();
     target.advanceRow();
     sourceRows.clear();
+    matchCount = 0;
     ImmutableIntArray keyPositions = keyMatches.positions();
     while (keyMatchIndex < keyPositions.length() && keyPositions.get(keyMatchIndex) < position) {
       keyMatchIndex++;
@@ -81,7 +85,12 @@ final class JoinCursor {
     return position;
   }
 
+  /** Returns whether a source row matches, even one that has no copies. */
   boolean isMatched() {
+    return matchCount > 0 || hasSourceRows();
+  }
+
+  boolean hasSourceRows() {
     return !sourceRows.isEmpty();
   }
 
@@ -97,7 +106,6 @@ final class JoinCursor {
       return;
     }
     candidateCount = 0;
-    matchCount = 0;
     chains.readRows(
         keyMatchIndex,
         (row, sourceIndex) -> {
@@ -137,7 +145,9 @@ final class JoinCursor {
   }
 
   private void addMatch(byte[] row, int sourceIndex) {
-    if (matchCount < maxMatchCount) {
+    for (int copy = plan.getCopyCount(sourceIndex);
+        copy > 0 && sourceRows.size() < maxMatchCount;
+        copy--) {
       sourceRows.add(row);
     }
     if (matchCount < firstIndexes.length) {

@@ -64,6 +64,14 @@ public final class MatchCounts implements Serializable {
     }
   }
 
+  public long getCount(int sourceIndex) {
+    long count = 0;
+    for (int bit = 0; bit < slices.size(); bit++) {
+      count |= slices.get(bit).contains(sourceIndex) ? 1L << bit : 0;
+    }
+    return count;
+  }
+
   /** Returns the source indexes whose count is not 0. */
   public RoaringBitmap getMatched() {
     return RoaringBitmap.or(slices.iterator());

@@ -8,8 +8,10 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.planner.engine.Action;
 import io.tablelog.planner.engine.Prefetcher;
+import io.tablelog.planner.engine.SerializableSupplier;
 import io.tablelog.planner.engine.TargetFile;
 import io.tablelog.planner.source.SourceLookup;
+import io.tablelog.planner.source.SourceRows;
 import io.tablelog.planner.source.TaskSource;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -31,6 +33,9 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public final class MatchTask implements AutoCloseable {
   private static final int MAX_BUFFERED_MATCH_COUNT = 1 << 20;
+
+  /** Lets even a small driver read all files of a hold at once. */
+  private static final int MIN_DRIVER_CORE_COUNT = 4;
 
   private final StatementPlan plan;
   private final TaskSource source;
@@ -70,6 +75,7 @@ public final class MatchTask implements AutoCloseable {
 
   /** Appeared rows, after all reads that can run ahead of their evaluation. */
   private record PreparedRows(
+      KeyMatches keyMatches,
       RoaringBitmap selected,
       RoaringBitmap deletedUnread,
       MovedRows.Arrivals arrivals,
@@ -78,7 +84,7 @@ public final class MatchTask implements AutoCloseable {
   private record OpenRows(JoinCursor cursor, RowIdCursor rowIds) {}
 
   /** Creates a task that reads ahead on up to {@code coreCount} cores. */
-  public MatchTask(
+  private MatchTask(
       StatementPlan plan,
       TaskSource source,
       FileOpener opener,
@@ -90,6 +96,38 @@ public final class MatchTask implements AutoCloseable {
     this.opener = opener;
     this.files = ExaminedFile.readVectors(opener.getReader(), changes);
     this.output = new RowOutput(plan, true);
+  }
+
+  public static MatchTask createInDriver(
+      StatementPlan plan, SourceLookup lookup, FileOpener opener, List<FileChange> changes) {
+    int coreCount = Math.max(MIN_DRIVER_CORE_COUNT, Runtime.getRuntime().availableProcessors());
+    return new MatchTask(plan, TaskSource.ofLookup(lookup), opener, changes, coreCount);
+  }
+
+  /** Returns a task of the engine for each of {@code assignments}. */
+  public static List<SerializableSupplier<Result>> createTasks(
+      SerializableSupplier<StatementPlan> sharedPlan,
+      List<SourceRows.Assignment<FileChange>> assignments) {
+    List<SerializableSupplier<Result>> tasks = new ArrayList<>();
+    for (SourceRows.Assignment<FileChange> assignment : assignments) {
+      tasks.add(
+          () -> {
+            try (MatchTask task =
+                new MatchTask(
+                    sharedPlan.get(),
+                    assignment.source().get(),
+                    new FileOpener(sharedPlan.get()),
+                    assignment.inputs(),
+                    /* coreCount= */ 1)) {
+              return task.runBothSteps();
+            }
+          });
+    }
+    return tasks;
+  }
+
+  public Result runBothSteps() {
+    return new Result(examineRows(), finishWrites(new RowRemover(plan, false)));
   }
 
   /** Evaluates the rows. Their files are complete only after {@link #finishWrites}. */
@@ -111,6 +149,9 @@ public final class MatchTask implements AutoCloseable {
         file -> file.appeared,
         portion -> prepareRows(portion, movedRows),
         (file, rows) -> {
+          if (plan.hasSourceCondition()) {
+            file.addKeys(rows.keyMatches());
+          }
           movedRows.moveActions(rows.arrivals(), file);
           evaluateRows(file, rows, gained);
         });
@@ -158,13 +199,14 @@ public final class MatchTask implements AutoCloseable {
     RoaringBitmap evaluated =
         plan.deletesSelectedRows() ? RoaringBitmap.and(affected, candidates) : affected;
     return new PreparedRows(
+        keyMatches,
         selected,
         RoaringBitmap.andNot(affected, evaluated),
         arrivals,
         evaluated.isEmpty()
             ? null
             : new OpenRows(
-                new JoinCursor(plan.engine(), target, evaluated, keyMatches),
+                new JoinCursor(plan, target, evaluated, keyMatches),
                 new RowIdCursor(target, evaluated)));
   }
 
@@ -186,7 +228,7 @@ public final class MatchTask implements AutoCloseable {
         file.matched.add(position);
       }
       Action action =
-          cursor.isMatched() || rows.selected().contains(position)
+          cursor.hasSourceRows() || rows.selected().contains(position)
               ? cursor.evaluateClauses(output.getBatch())
               : Action.NONE;
       if (action != Action.NONE) {
@@ -202,12 +244,12 @@ public final class MatchTask implements AutoCloseable {
   private MatchCounts countLostMatches() {
     MatchBuffer lost = new MatchBuffer();
     processFiles(
-        file -> RoaringBitmap.and(file.vanished, file.matched),
+        ExaminedFile::findLostMatches,
         portion -> {
           TargetFile target = opener.openFile(portion.file().change.getFile());
           RoaringBitmap positions = portion.positions();
           return new JoinCursor(
-              plan.engine(),
+              plan,
               target,
               positions,
               KeyMatches.findMatches(plan, portion.lookup().get(), target, positions));
@@ -224,11 +266,11 @@ public final class MatchTask implements AutoCloseable {
   private Map<String, RoaringBitmap> findRetractions() {
     Map<String, RoaringBitmap> retractions = new HashMap<>();
     for (ExaminedFile file : files) {
-      OutputSegment.findOutputs(
-          file.segments,
-          file.vanished,
+      OutputSegment.OutputConsumer retract =
           (origin, path, position) ->
-              retractions.computeIfAbsent(path, unused -> new RoaringBitmap()).add(position));
+              retractions.computeIfAbsent(path, unused -> new RoaringBitmap()).add(position);
+      OutputSegment.findOutputs(file.segments, file.vanished, retract);
+      OutputSegment.findOutputs(file.change.actions().segments(), file.outdated, retract);
     }
     return retractions;
   }

@@ -50,7 +50,7 @@ final class MovedRows {
     void acceptRow(int position, long rowId, long version);
   }
 
-  /** Indexes the vanished rows of {@code oldFiles}. */
+  /** Indexes the vanished rows of {@code oldFiles} whose actions are still valid. */
   MovedRows(TableReader reader, List<ExaminedFile> oldFiles) {
     this.oldFiles = oldFiles;
     int rowCount = oldFiles.stream().mapToInt(file -> file.vanished.getCardinality()).sum();
@@ -60,7 +60,10 @@ final class MovedRows {
     fileIndexes = new int[slotCount];
     positions = new int[slotCount];
     Map<DataFile, RoaringBitmap> vanished = new LinkedHashMap<>();
-    oldFiles.forEach(file -> vanished.put(file.change.getFile(), file.vanished));
+    oldFiles.forEach(
+        file ->
+            vanished.put(
+                file.change.getFile(), RoaringBitmap.andNot(file.vanished, file.outdated)));
     Iterator<DataFileReader> readers =
         reader.openFiles(
             List.copyOf(vanished.keySet()), COLUMNS, file -> requireNonNull(vanished.get(file)));

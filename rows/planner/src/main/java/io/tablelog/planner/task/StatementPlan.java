@@ -1,5 +1,6 @@
 package io.tablelog.planner.task;
 
+import com.google.common.primitives.ImmutableIntArray;
 import io.tablelog.client.FileAllocator;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
  * @param hasLineage whether the table's rows have ids
  * @param copiesOnWrite whether the table allows no deletion vector
  * @param startTimeMs the time that vectors record for the statement's deletions
+ * @param copyCounts the number of copies of each source row, or nothing if that is always 1
  * @param isInHold whether other writers wait for the task
  */
 public record StatementPlan(
@@ -40,6 +42,7 @@ public record StatementPlan(
     boolean hasLineage,
     boolean copiesOnWrite,
     long startTimeMs,
+    ImmutableIntArray copyCounts,
     boolean isInHold)
     implements Serializable {
 
@@ -65,6 +68,23 @@ public record StatementPlan(
 
   /** Returns the plan of a round that runs in a hold. */
   public StatementPlan withHold() {
+    return createCopy(copyCounts, /* runsInHold= */ true);
+  }
+
+  public StatementPlan withCopyCounts(ImmutableIntArray counts) {
+    return createCopy(counts, isInHold);
+  }
+
+  /** Returns whether the number of copies of a source row can change between rounds. */
+  boolean hasSourceCondition() {
+    return !copyCounts.isEmpty();
+  }
+
+  int getCopyCount(int sourceIndex) {
+    return hasSourceCondition() ? copyCounts.get(sourceIndex) : 1;
+  }
+
+  private StatementPlan createCopy(ImmutableIntArray counts, boolean runsInHold) {
     return new StatementPlan(
         engine,
         definition,
@@ -77,7 +97,8 @@ public record StatementPlan(
         hasLineage,
         copiesOnWrite,
         startTimeMs,
-        /* isInHold= */ true);
+        counts,
+        runsInHold);
   }
 
   /**
