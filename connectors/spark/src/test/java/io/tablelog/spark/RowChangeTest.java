@@ -3,7 +3,6 @@ package io.tablelog.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tablelog.client.CommitConflictException;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.testing.KnownBugs;
 import java.util.ArrayList;
@@ -340,13 +339,10 @@ class RowChangeTest extends SparkFixture {
    * begins.
    */
   @Test
-  void refusesAStatementWhoseReadSetChangedDuringPlanning() {
+  void rerunsAStatementWhoseReadSetChangedDuringPlanning() {
     registerHook(runConcurrently("INSERT INTO t VALUES (100, 'old')"));
-    assertThatThrownBy(
-            () ->
-                runSql(
-                    "INSERT INTO t SELECT id, 'new' FROM (SELECT run_hook(id) id FROM VALUES (100L) AS (id)) ANTI JOIN t USING (id)"))
-        .isInstanceOf(CommitConflictException.class);
+    runSql(
+        "INSERT INTO t SELECT id, 'new' FROM (SELECT run_hook(id) id FROM VALUES (100L) AS (id)) ANTI JOIN t USING (id)");
     assertCounts(9, 0);
   }
 

@@ -170,6 +170,7 @@ class TargetReadTest extends SparkFixture {
       strings = {
         SUM_INSERT,
         SUM_MERGE,
+        "INSERT INTO t SELECT s.* FROM s JOIN t a ON a.id = s.id JOIN t b ON b.id = a.v",
         "MERGE INTO t USING (SELECT * FROM s WHERE ts < (SELECT max(ts) FROM t))" + UPSERT,
         "INSERT INTO t SELECT * FROM s WHERE NOT EXISTS (SELECT 1 FROM t WHERE t.id = s.id) ORDER BY id LIMIT 3"
       })

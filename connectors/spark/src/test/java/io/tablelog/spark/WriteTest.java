@@ -122,7 +122,7 @@ class WriteTest extends SparkFixture {
   @ValueSource(
       strings = {
         "INSERT INTO t SELECT * FROM (%s) WHERE id > (SELECT count(*) FROM t)",
-        "INSERT INTO t SELECT * FROM (%s) WHERE id NOT IN (SELECT id FROM t WHERE p = 'a')"
+        "INSERT INTO t SELECT * FROM (%s) WHERE id NOT IN (SELECT sum(id) FROM t WHERE p = 'a')"
       })
   void refusesAStatementWhoseReadSetChanged(String statement) {
     registerHook(runConcurrently("INSERT INTO t VALUES (5, 'a', 50)"));

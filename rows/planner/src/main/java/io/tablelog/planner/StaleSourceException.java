@@ -1,6 +1,5 @@
 package io.tablelog.planner;
 
-import com.google.common.collect.Iterables;
 import io.tablelog.client.Change;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.core.expression.Predicate;
@@ -29,7 +28,7 @@ final class StaleSourceException extends RuntimeException {
                         || (commit.entry().removed().fileCount() == 0
                             && !commit.addedFiles().isEmpty()))
             .count();
-    version = Iterables.getLast(commits).entry().version();
+    version = commits.get(commits.size() - 1).entry().version();
   }
 
   CommitConflictException toConflict(String remedy) {

@@ -72,9 +72,7 @@ final class ConditionalSource {
   /** Returns empty if one of {@code readColumns} depends on a column of a joined target row. */
   Optional<LogicalPlan> rewriteSource(LogicalPlan source, List<Attribute> readColumns) {
     LogicalPlan plan = rewriteNode(source, List.of()).plan();
-    return isInvalid || !readColumns.stream().allMatch(plan.outputSet()::contains)
-        ? Optional.empty()
-        : Optional.of(plan);
+    return isInvalid || !hasColumns(plan, readColumns) ? Optional.empty() : Optional.of(plan);
   }
 
   /**
@@ -204,6 +202,10 @@ final class ConditionalSource {
         .map(
             scan -> {
               Rows rows = rewriteNode(other, List.of());
+              isInvalid |=
+                  !hasColumns(
+                      rows.plan(),
+                      Expressions.listReadColumns(other, Stream.of(condition, filter)));
               Expression factor =
                   countJoinedRows(
                       join.joinType(),
@@ -283,6 +285,10 @@ final class ConditionalSource {
       rows = filters.applyConjunct(rows, conjunct);
     }
     return rows;
+  }
+
+  private static boolean hasColumns(LogicalPlan plan, List<Attribute> columns) {
+    return columns.stream().allMatch(plan.outputSet()::contains);
   }
 
   private boolean readsTarget(LogicalPlan plan) {

@@ -1,7 +1,6 @@
 package io.tablelog.spark.statement;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Iterables;
 import io.tablelog.spark.convert.Expressions;
 import io.tablelog.spark.engine.RowChange;
 import io.tablelog.spark.engine.TargetDependencies;
@@ -51,7 +50,7 @@ record IncrementalChange(
             Stream.concat(extrema.getAssumptions().stream(), filters.getAssumptions().stream()));
     if (usedCounts.isAntiJoin() && insertsAllRows(change)) {
       // As NOT MATCHED, the join needs no source condition, and so no source in memory.
-      RowChange join = Iterables.getOnlyElement(joins.values());
+      RowChange join = joins.values().asList().get(0);
       return new IncrementalChange(
           RowChange.ofInsertion(join.target(), source, join.joinCondition(), change.notMatched()),
           new TargetDependencies(

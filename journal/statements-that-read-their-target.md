@@ -1,0 +1,29 @@
+# Statements that read their target
+
+## Problem
+
+Incremental loads compare with `max(ts)` of their target or test `NOT EXISTS`, and type 2 dimensions join it. In 6a28fa52 such a merge ran again whole under a reservation,
+which raised the appends' p99 from 0.3 s to between 3.8 and 5.4 s. Such an `INSERT` had one attempt, and always failed beside a stream.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Run the source query again for the changed keys | Not built. It needs a Spark job inside a hold, which lasts 0.6 s. |
+| Maintain the source as a view, with added and removed rows | Not built. A source row with a new key needs a scan of the target's key column, which fits in no hold. |
+| Treat `ts > max(ts)` as an anti join | Not built. Without an equality, each appended row is compared with each source row. |
+| Materialize every row that the source can have, and maintain each row's number of copies | Chosen. All keys are known after the first round. |
+
+## Design
+
+A row's number of copies is a product of factors. A join's factor comes from a match count, which `JoinTracker` maintains with the tasks and the backlog of an ordinary merge.
+A threshold's factor comes from `ExtremumTracker`. Matches of the merge's own `ON` are counted for all rows, with or without copies, so a changed count affects only
+the clauses of target rows that are already known. Their key hashes are kept in the driver, so a rising threshold takes updates back without reading the data file.
+
+A source that copies columns from the joined rows, as dbt's snapshots do, has no finite superset. The same tracker then only tells whether a joined row changed.
+
+The first run is the plain statement. Only a conflict starts the incremental form, so a quiet table pays nothing, and a large `INSERT` keeps Spark's write path. Beside a stream, that costs one wasted run.
+
+## What failed
+
+To fail early, a statement first gave up when four appends had landed during two runs. The serial equivalence test refuted that in 34 of 203 histories: a burst is not a stream. The limit is 32.
