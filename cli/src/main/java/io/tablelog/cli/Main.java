@@ -3,6 +3,15 @@ package io.tablelog.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tablelog.cli.catalog.CreateNamespaceCommand;
+import io.tablelog.cli.catalog.CreateViewCommand;
+import io.tablelog.cli.catalog.DropNamespaceCommand;
+import io.tablelog.cli.catalog.DropViewCommand;
+import io.tablelog.cli.catalog.NamespacesCommand;
+import io.tablelog.cli.catalog.RenameCommand;
+import io.tablelog.cli.catalog.UndropCommand;
+import io.tablelog.cli.catalog.UpgradeWarehouseCommand;
+import io.tablelog.cli.catalog.ViewsCommand;
 import io.tablelog.cli.doctor.DoctorCommand;
 import io.tablelog.cli.framework.CommandPlugin;
 import io.tablelog.cli.framework.Console;
@@ -111,11 +120,20 @@ public final class Main implements Invocation {
           LeasesCommand.class,
           AlterCommand.class,
           RestoreCommand.class,
+          RenameCommand.class,
           DropCommand.class,
+          UndropCommand.class,
+          CreateNamespaceCommand.class,
+          DropNamespaceCommand.class,
+          NamespacesCommand.class,
+          CreateViewCommand.class,
+          DropViewCommand.class,
+          ViewsCommand.class,
           MaintainCommand.class,
           CompactCommand.class,
           CheckpointCommand.class,
           UpgradeCommand.class,
+          UpgradeWarehouseCommand.class,
           CleanupCommand.class,
           PurgeCommand.class,
           VerifyCommand.class,

@@ -5,6 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.MapMaker;
 import io.tablelog.core.catalog.CatalogLog;
+import io.tablelog.core.catalog.CatalogService;
+import io.tablelog.core.catalog.CatalogState;
+import io.tablelog.core.catalog.DirectoryHead;
 import io.tablelog.core.cleanup.AdoptedFiles;
 import io.tablelog.core.cleanup.Cleaner;
 import io.tablelog.core.cleanup.CleanupOptions;
@@ -12,12 +15,14 @@ import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.cleanup.StepLimits;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.DropTable;
 import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.lease.LeaseManager;
 import io.tablelog.core.lease.LeaseTarget;
+import io.tablelog.core.message.CatalogChange;
+import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
-import io.tablelog.core.message.TokenPrincipals;
 import io.tablelog.core.part.PartCache;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.routing.ServerRouter;
@@ -27,9 +32,7 @@ import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableDefinitionCodec;
-import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.Right;
-import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectStore;
@@ -46,6 +49,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -67,8 +71,9 @@ public final class AsyncCatalog {
   private final String cacheScope;
   private final PlanCache plans;
   private final CatalogLog log;
+  private volatile boolean isClosed;
 
-  /** By table name, the highest version that a handle has seen, for as long as one is reachable. */
+  /** By directory, the highest version that a handle has seen, for as long as one is reachable. */
   private final ConcurrentMap<String, AtomicLong> highestVersions =
       new MapMaker().weakValues().makeMap();
 
@@ -115,25 +120,49 @@ public final class AsyncCatalog {
   }
 
   public CompletableFuture<AsyncTable> createTable(String name, TableDefinition definition) {
-    return createCreator(name).createEmpty(definition).thenApply(this::createHandle);
+    return CatalogClient.retryConflicts(
+            () ->
+                createClient()
+                    .allocateDirectory(TableNames.normalizeName(name))
+                    .thenCompose(table -> createCreator(table).createEmpty(definition)))
+        .thenApply(this::createHandle);
   }
 
   public CompletableFuture<TableCreation> beginCreate(String name, TableDefinition definition) {
-    return createCreator(name).beginCreation(TableCreator.Mode.CREATE, definition);
+    return beginCreation(name, TableCreator.Mode.CREATE, definition);
   }
 
   public CompletableFuture<TableCreation> beginReplace(String name, TableDefinition definition) {
-    return createCreator(name).beginCreation(TableCreator.Mode.REPLACE, definition);
+    return beginCreation(name, TableCreator.Mode.REPLACE, definition);
   }
 
   public CompletableFuture<TableCreation> beginCreateOrReplace(
       String name, TableDefinition definition) {
-    return createCreator(name).beginCreation(TableCreator.Mode.CREATE_OR_REPLACE, definition);
+    return beginCreation(name, TableCreator.Mode.CREATE_OR_REPLACE, definition);
   }
 
   public CompletableFuture<Optional<Committed>> findCreation(
       String name, BatchId batch, String operation) {
-    return createCreator(name).findCreation(batch, operation);
+    return Futures.recoverFailure(
+        resolveDirectory(name)
+            .thenCompose(
+                directory ->
+                    TableCreator.findCreation(
+                        this, createService(scheduler), directory, batch, operation)),
+        TableNotFoundException.class,
+        absent -> completedFuture(Optional.empty()));
+  }
+
+  private CompletableFuture<TableCreation> beginCreation(
+      String name, TableCreator.Mode mode, TableDefinition definition) {
+    CompletableFuture<DirectoryHead> directory =
+        mode == TableCreator.Mode.REPLACE
+            ? createClient().readTable(name)
+            : CatalogClient.retryConflicts(
+                () -> createClient().allocateDirectory(TableNames.normalizeName(name)));
+    return Futures.releaseIfAbandoned(
+        directory.thenCompose(table -> createCreator(table).openCreation(mode, definition)),
+        TableCreator::abandonCreation);
   }
 
   public CompletableFuture<AsyncTable> loadTable(String name) {
@@ -153,45 +182,24 @@ public final class AsyncCatalog {
   private CompletableFuture<AsyncTable> loadTable(
       String name, Scheduler handleScheduler, boolean acceptsLoading) {
     TableService service = createService(handleScheduler);
-    return readHead(service, name)
+    return new CatalogClient(this, log, service)
+        .readTable(name)
         .thenApply(
-            head -> {
-              if (!head.getExists()) {
-                recordVersion(name, head.getVersion());
-                throw createNotFoundException(name);
-              }
+            table -> {
               if (!acceptsLoading) {
-                MigrationStep.requireLoaded(name, head);
+                MigrationStep.requireLoaded(table.getName(), table.head());
               }
-              TableSession session =
-                  createSession(
-                      new LeaseTarget(handleScheduler, service, name, head.getIncarnation()),
-                      service,
-                      head.getVersion(),
-                      head.getDefinitionVersion(),
-                      TableDefinitionCodec.decodeDefinition(head.getDefinition()));
-              return createHandle(session);
+              return createHandle(openSession(table, handleScheduler, service));
             });
   }
 
   public CompletableFuture<List<String>> listTables() {
-    return Failures.callTranslated(
-        () ->
-            listDirectories()
-                .thenCompose(
-                    names ->
-                        Futures.mapConcurrently(names, LIST_CONCURRENCY, this::findReadableTable))
-                .thenApply(names -> names.stream().flatMap(Optional::stream).toList())
-                .thenCompose(
-                    names ->
-                        names.isEmpty()
-                            ? checkAuthentication().thenApply(unused -> names)
-                            : completedFuture(names)));
+    return Failures.callTranslated(() -> createClient().listTables());
   }
 
   /** Yields the sorted directories that may hold a table, dropped ones included. Opens none. */
   public CompletableFuture<List<String>> listTableDirectories() {
-    return Failures.callTranslated(this::listDirectories);
+    return readStorage(log::listTableDirectories);
   }
 
   CatalogLog getCatalogLog() {
@@ -199,7 +207,103 @@ public final class AsyncCatalog {
   }
 
   public CompletableFuture<Committed> dropTable(String name) {
-    return loadAnyTable(name).thenCompose(AsyncTable::dropTable);
+    return commitToTable(
+        name,
+        "drop",
+        table -> {
+          CommitRequest.Builder request =
+              CommitRequest.newBuilder().setRenameCount(table.getRenameCount());
+          request.getRecordBuilder().getEntryBuilder().setDrop(DropTable.getDefaultInstance());
+          return request;
+        });
+  }
+
+  public CompletableFuture<Committed> renameTable(String name, String newName) {
+    return commitToTable(
+        name,
+        "rename",
+        table -> {
+          if (table.holdsName(TableNames.normalizeName(newName))) {
+            throw new TableExistsException("Table %s exists already".formatted(newName));
+          }
+          return CatalogService.createRename(table, TableNames.normalizeName(newName));
+        });
+  }
+
+  public CompletableFuture<Committed> undropTable(String name) {
+    TableService service = createService(scheduler);
+    return CatalogClient.retryConflicts(
+        () ->
+            resolveDirectory(name)
+                .thenCompose(
+                    directory ->
+                        readHead(service, directory)
+                            .thenApply(head -> new DirectoryHead(directory, head)))
+                .thenCompose(
+                    table -> {
+                      if (TableNames.isName(name)
+                          && !table.getName().equals(TableNames.normalizeName(name))) {
+                        throw CommitConflictException.reportRename(name);
+                      }
+                      return new TableUndrop(this, scheduler, service, table).commitUndrop();
+                    }));
+  }
+
+  public CompletableFuture<List<DroppedTable>> listDroppedTables() {
+    return createClient().listDroppedTables();
+  }
+
+  public CompletableFuture<String> resolveDirectory(String name) {
+    return createClient().resolveDirectory(name);
+  }
+
+  public CompletableFuture<String> resolveName(String directory) {
+    return readHead(createService(scheduler), directory)
+        .thenApply(
+            head -> {
+              DirectoryHead table = new DirectoryHead(directory, head);
+              if (table.getNaming().getIsReleased()
+                  || (head.getVersion() == 0 && !TableNames.isValid(directory))) {
+                throw createNotFoundException(TableNames.referToDirectory(directory));
+              }
+              return table.getName();
+            });
+  }
+
+  public CompletableFuture<Boolean> upgradeWarehouse() {
+    return createClient().upgradeWarehouse();
+  }
+
+  public CompletableFuture<List<String>> listNamespaces() {
+    return createClient().readStateIfAllowed().thenApply(CatalogState::listNamespaces);
+  }
+
+  public CompletableFuture<Boolean> createNamespace(String namespace) {
+    return createClient().submitChange(CatalogChange.newBuilder().setCreateNamespace(namespace));
+  }
+
+  public CompletableFuture<Boolean> dropNamespace(String namespace) {
+    return createClient().submitChange(CatalogChange.newBuilder().setDropNamespace(namespace));
+  }
+
+  Views getViews() {
+    return new Views(createClient(), scheduler);
+  }
+
+  private CompletableFuture<Committed> commitToTable(
+      String name, String operation, Function<DirectoryHead, CommitRequest.Builder> createRequest) {
+    return CatalogClient.retryConflicts(
+        () ->
+            createClient()
+                .readTable(name)
+                .thenCompose(
+                    table -> {
+                      TableSession session =
+                          openSession(table, scheduler, createService(scheduler));
+                      BatchId batch = BatchId.generateBatchId(scheduler.createUniqueId(), 0);
+                      return session.sendCommit(
+                          session.labelRequest(createRequest.apply(table), batch, operation));
+                    }));
   }
 
   /** Cleans the table of {@code engine}, and commits the decisions through this catalog. */
@@ -263,11 +367,9 @@ public final class AsyncCatalog {
   }
 
   /** Guards the work that changes the store without a request that a server could deny. */
-  private static void requireAdminRight(String name, ReadResponse head) {
-    if (head.hasCallerRights()) {
-      Caller.fromProto(head.getCallerRights(), TokenPrincipals.getDefaultInstance())
-          .checkRight(name, Right.ADMIN);
-    }
+  private static void requireAdminRight(String directory, ReadResponse head) {
+    CatalogClient.getCaller(head)
+        .checkRight(new DirectoryHead(directory, head).getName(), Right.ADMIN);
   }
 
   CompletableFuture<Boolean> upgradeDroppedTable(String name) {
@@ -291,6 +393,7 @@ public final class AsyncCatalog {
 
   /** Releases all leases except durable ones. The future never fails. */
   public CompletableFuture<Void> close() {
+    isClosed = true;
     plans.evictPlans();
     partCache.evictScope(cacheScope);
     return leases.close();
@@ -323,7 +426,7 @@ public final class AsyncCatalog {
             .filter(path -> path.startsWith(root))
             .map(path -> path.substring(root.length()).split("/", 2)[0])
             .distinct()
-            .filter(TableNames::isValid)
+            .filter(TableNames::isDirectory)
             .toList();
     return Futures.mapConcurrently(
             directories,
@@ -351,8 +454,12 @@ public final class AsyncCatalog {
     }
   }
 
-  private CompletableFuture<List<String>> listDirectories() {
-    CompletableFuture<List<String>> names = log.listTableDirectories();
+  /** Runs a read of the warehouse's names until the request timeout. */
+  <T> CompletableFuture<T> readStorage(Supplier<CompletableFuture<T>> read) {
+    if (isClosed) {
+      return CompletableFuture.failedFuture(new IllegalStateException("The catalog is closed"));
+    }
+    CompletableFuture<T> names = createStorageCalls().callForRead(read).copy();
     Scheduler.Cancellable deadline =
         scheduler.scheduleTask(
             settings.requestTimeout(),
@@ -365,63 +472,30 @@ public final class AsyncCatalog {
                                 settings.requestTimeout().toMillis(),
                                 warehouse.findLastFailure().orElse("no response from its storage")),
                         true)));
-    return names.whenComplete((listed, failure) -> deadline.cancelTask());
-  }
-
-  /**
-   * Fails if the servers reject this client's token or warehouse, which would otherwise look like a
-   * missing right on every table. They check those before a table's name, and its rights after it.
-   */
-  private CompletableFuture<Void> checkAuthentication() {
-    return Futures.recoverFailure(
-        Failures.callTranslated(
-                () -> createService(scheduler).readSnapshot(ReadRequest.getDefaultInstance()))
-            .thenAccept(unused -> {}),
-        IllegalArgumentException.class,
-        invalidName -> completedFuture(null));
-  }
-
-  private CompletableFuture<Optional<String>> findReadableTable(String name) {
-    if (!TableNames.isValid(name)) {
-      return completedFuture(Optional.empty());
-    }
-    return Futures.recoverFailure(
-        readHead(createService(scheduler), name)
-            .thenApply(head -> head.getExists() ? Optional.of(name) : Optional.empty()),
-        TablelogException.class,
-        failure -> completedFuture(classifyUnreadableTable(name, failure)));
-  }
-
-  /** Omits a table that the token or the storage role may not read, and lists a damaged one. */
-  private static Optional<String> classifyUnreadableTable(String name, TablelogException failure) {
-    if (failure instanceof PermissionDeniedException) {
-      return Optional.empty();
-    }
-    if (failure.getCause() instanceof ServiceException service
-        && service.getCode() == ServiceException.Code.INTERNAL) {
-      boolean isDenied =
-          service.getCause() instanceof StorageException storage
-              && storage.getReason().equals("HTTP 403 AccessDenied");
-      return isDenied ? Optional.empty() : Optional.of(name);
-    }
-    throw failure;
+    return Failures.callTranslated(
+        () -> names.whenComplete((listed, failure) -> deadline.cancelTask()));
   }
 
   static CompletableFuture<ReadResponse> readHead(TableService service, String name) {
     return Failures.callTranslated(
         () ->
             service.readSnapshot(
-                ReadRequest.newBuilder().setTable(TableNames.validateName(name)).build()));
+                ReadRequest.newBuilder().setTable(TableNames.validateDirectory(name)).build()));
   }
 
-  /** Makes the existing handles of table {@code name} read at least {@code version}. */
+  /** Makes the existing handles of the directory {@code name} read at least {@code version}. */
   void recordVersion(String name, long version) {
     highestVersions.getOrDefault(name, new AtomicLong()).accumulateAndGet(version, Math::max);
   }
 
   TableNotFoundException createNotFoundException(String name) {
+    String suffix =
+        log.getKnownState()
+            .findRenamedTable(name)
+            .map(entry -> "; it was renamed to " + entry.getName())
+            .orElse("");
     return new TableNotFoundException(
-        "Table %s does not exist in %s".formatted(name, warehouse.getLocation("")));
+        "Table %s does not exist in %s%s".formatted(name, warehouse.getLocation(""), suffix));
   }
 
   Duration getLeaseTimeout() {
@@ -442,8 +516,23 @@ public final class AsyncCatalog {
     return router.createMemberServices(settings.requestTimeout(), this::describeDelay);
   }
 
-  private TableCreator createCreator(String name) {
-    return new TableCreator(this, scheduler, createService(scheduler), name);
+  private TableCreator createCreator(DirectoryHead table) {
+    return new TableCreator(this, scheduler, createService(scheduler), table);
+  }
+
+  private CatalogClient createClient() {
+    return new CatalogClient(this, log, createService(scheduler));
+  }
+
+  private TableSession openSession(
+      DirectoryHead table, Scheduler handleScheduler, TableService service) {
+    ReadResponse head = table.head();
+    return createSession(
+        table.getName(),
+        new LeaseTarget(handleScheduler, service, table.directory(), head.getIncarnation()),
+        head.getVersion(),
+        head.getDefinitionVersion(),
+        TableDefinitionCodec.decodeDefinition(head.getDefinition()));
   }
 
   private TableService createService(Scheduler handleScheduler) {
@@ -462,8 +551,8 @@ public final class AsyncCatalog {
   }
 
   TableSession createSession(
+      String name,
       LeaseTarget target,
-      TableService service,
       long version,
       long definitionVersion,
       TableDefinition definition) {
@@ -474,11 +563,11 @@ public final class AsyncCatalog {
             cacheScope,
             target.scheduler());
     return new TableSession(
+        name,
         target,
-        service,
         parts,
         plans,
-        highestVersions.computeIfAbsent(target.table(), name -> new AtomicLong()),
+        highestVersions.computeIfAbsent(target.table(), key -> new AtomicLong()),
         settings.requestTimeout(),
         version,
         definitionVersion,

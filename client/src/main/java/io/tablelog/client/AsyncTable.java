@@ -12,7 +12,6 @@ import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
-import io.tablelog.core.format.DropTable;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.index.FileSets;
@@ -67,6 +66,10 @@ public final class AsyncTable {
 
   public String getName() {
     return session.getName();
+  }
+
+  public String getDirectory() {
+    return session.getDirectory();
   }
 
   public CompletableFuture<String> getId() {
@@ -341,12 +344,6 @@ public final class AsyncTable {
 
   Instant getWallTime() {
     return session.getScheduler().getWallTime();
-  }
-
-  CompletableFuture<Committed> dropTable() {
-    CommitRequest.Builder request = CommitRequest.newBuilder();
-    request.getRecordBuilder().getEntryBuilder().setDrop(DropTable.getDefaultInstance());
-    return session.sendCommit(session.labelRequest(request, generateBatchId(), "drop"));
   }
 
   private CompletableFuture<ScanPlan> startPlan(

@@ -497,7 +497,7 @@ public final class AsyncTransaction {
             : new VersionExpiredException(message);
     ReadRequest lookup =
         ReadRequest.newBuilder()
-            .setTable(session.getName())
+            .setTable(session.getDirectory())
             .setBatch(batch.toKey(session.getIncarnation()))
             .build();
     return session
@@ -506,7 +506,11 @@ public final class AsyncTransaction {
         .thenCompose(
             head ->
                 BatchHistory.findDuplicate(
-                    session.getService(), session.getName(), head, batch, commit.getOperation()))
+                    session.getService(),
+                    session.getDirectory(),
+                    head,
+                    batch,
+                    commit.getOperation()))
         .thenApply(duplicate -> duplicate.orElseThrow(() -> refusal))
         .exceptionally(
             cause -> {

@@ -1,6 +1,7 @@
 package io.tablelog.client;
 
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.service.TableNames;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +20,7 @@ public final class BatchGroups {
   public static CompletableFuture<Table> loadTable(Catalog catalog, String name, long incarnation) {
     return catalog
         .getAsync()
-        .loadTable(name)
+        .loadTable(TableNames.referToDirectory(name))
         .thenApply(
             table -> {
               if (table.getIncarnation() != incarnation) {

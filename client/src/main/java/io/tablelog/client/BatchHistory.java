@@ -69,7 +69,7 @@ final class BatchHistory {
   }
 
   CompletableFuture<Instant> readCommitTime(CommittedBatch commit) {
-    return readEntry(session.getService(), session.getName(), commit.version())
+    return readEntry(session.getService(), session.getDirectory(), commit.version())
         .thenApply(entry -> Instant.ofEpochMilli(entry.getTimestampMs()));
   }
 
@@ -138,7 +138,8 @@ final class BatchHistory {
     return lookUpBatch(selection, batch)
         .thenCompose(
             response ->
-                findDuplicate(session.getService(), session.getName(), response, batch, operation));
+                findDuplicate(
+                    session.getService(), session.getDirectory(), response, batch, operation));
   }
 
   /** Applies the retry rule to {@code response}, which answers a lookup of {@code batch}. */

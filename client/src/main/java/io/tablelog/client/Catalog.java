@@ -1,5 +1,6 @@
 package io.tablelog.client;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.cleanup.DeletedValues;
@@ -22,6 +23,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /**
  * The tables of one warehouse. Thread-safe; its table handles share its connections and caches.
  * Without servers, this process runs the commit loop itself.
+ *
+ * <p>A name is {@code NAMESPACE.NAME}, or {@code NAME} in the namespace "default". A method that
+ * needs an existing or dropped table also accepts its {@linkplain Table#getReference reference}.
  */
 public final class Catalog implements AutoCloseable {
   private final AsyncCatalog catalog;
@@ -140,6 +144,120 @@ public final class Catalog implements AutoCloseable {
   }
 
   /**
+   * Gives a table another name, in any namespace. It keeps its location, versions and batch ids,
+   * and open handles continue to use it. Earlier releases can no longer use the table.
+   *
+   * @throws TableNotFoundException if there is no such table
+   * @throws TableExistsException if {@code newName} is in use
+   * @throws PermissionDeniedException if any token has more rights on {@code newName}
+   */
+  public Committed renameTable(String name, String newName) {
+    return Blocking.awaitCommit(catalog.renameTable(name, newName));
+  }
+
+  /**
+   * Brings back the table that was last dropped as {@code name}, with its rows and batch ids.
+   *
+   * @throws TableExistsException if the name is in use
+   * @throws VersionExpiredException if cleanup has ended the table's retention
+   */
+  public Committed undropTable(String name) {
+    return Blocking.awaitCommit(catalog.undropTable(name));
+  }
+
+  /** Returns the dropped tables that the warehouse's catalog has, and that the caller may read. */
+  public List<DroppedTable> listDroppedTables() {
+    return Blocking.awaitResult(catalog.listDroppedTables());
+  }
+
+  /**
+   * Returns the directory of the table that has {@code name}, or was last dropped with it, or else
+   * the one in which it would be created. The table may be damaged.
+   *
+   * @throws TableNotFoundException if the name has no directory
+   */
+  public String resolveDirectory(String name) {
+    return Blocking.awaitResult(catalog.resolveDirectory(name));
+  }
+
+  /**
+   * Returns the name of the table that is in {@code directory}, or would be created there.
+   *
+   * @throws TableNotFoundException if no name leads to {@code directory}
+   */
+  public String resolveName(String directory) {
+    return Blocking.awaitResult(catalog.resolveName(directory));
+  }
+
+  /**
+   * Gives the warehouse a catalog, and makes that agree with the log of every table. A warehouse
+   * that this release created has one. Upgrade all servers first.
+   *
+   * @return false if the warehouse had a catalog
+   */
+  @CanIgnoreReturnValue
+  public boolean upgradeWarehouse() {
+    return Blocking.awaitResult(catalog.upgradeWarehouse());
+  }
+
+  /** Returns the sorted namespaces, including "default". */
+  public List<String> listNamespaces() {
+    return Blocking.awaitResult(catalog.listNamespaces());
+  }
+
+  /** Creates a namespace. Returns false if it exists, which a resent request may have caused. */
+  @CanIgnoreReturnValue
+  public boolean createNamespace(String namespace) {
+    return Blocking.awaitCommit(catalog.createNamespace(namespace));
+  }
+
+  /**
+   * Drops an empty namespace. Returns false if it is absent, which a resent request may have
+   * caused.
+   *
+   * @throws TableExistsException if it has a table or a view
+   */
+  @CanIgnoreReturnValue
+  public boolean dropNamespace(String namespace) {
+    return Blocking.awaitCommit(catalog.dropNamespace(namespace));
+  }
+
+  /** Returns the sorted names of the views that the caller may read. */
+  public List<String> listViews() {
+    return Blocking.awaitResult(catalog.getViews().listViews());
+  }
+
+  public Optional<View> findView(String name) {
+    return Blocking.awaitResult(catalog.getViews().findView(name));
+  }
+
+  /**
+   * Stores a view, without checking its query.
+   *
+   * @throws TableExistsException if the name is in use
+   */
+  public void createView(View view) {
+    Blocking.awaitCommit(catalog.getViews().createView(view));
+  }
+
+  /** Like {@link #createView}, but atomically replaces a view of the same name. */
+  public void createOrReplaceView(View view) {
+    Blocking.awaitCommit(catalog.getViews().createOrReplaceView(view));
+  }
+
+  /** Renames a view under the rules of {@link #renameTable}. Returns false if there is none. */
+  @CanIgnoreReturnValue
+  public boolean renameView(String name, String newName) {
+    return Blocking.awaitCommit(catalog.getViews().renameView(name, newName));
+  }
+
+  /** Drops a view, which cannot be undone. Returns false if there is none. */
+  @CanIgnoreReturnValue
+  public boolean dropView(String name) {
+    return Blocking.awaitCommit(catalog.getViews().dropView(name));
+  }
+
+  /**
    * Runs one cleanup pass in this process, also on a dropped table. It is safe beside any other
    * operation. Servers run passes by themselves.
    *
@@ -148,7 +266,7 @@ public final class Catalog implements AutoCloseable {
   public CleanupResult cleanupTable(String name, CleanupOptions options) {
     try (ExternalStores stores = new ExternalStores(environment)) {
       return Blocking.awaitResult(
-          catalog.cleanupTable(getEngine(name), options, stores::deleteFiles));
+          catalog.cleanupTable(getEngine(resolveDirectory(name)), options, stores::deleteFiles));
     }
   }
 
@@ -160,9 +278,12 @@ public final class Catalog implements AutoCloseable {
    */
   public ErasureBacklog getErasureBacklog(
       String name, CleanupOptions options, Instant uploadCutoff) {
+    String directory = resolveDirectory(name);
     return Blocking.awaitResult(
         catalog.retryDuringOutage(
-            () -> ErasureQueries.readBacklog(getEngine(name), options, Optional.of(uploadCutoff))));
+            () ->
+                ErasureQueries.readBacklog(
+                    getEngine(directory), options, Optional.of(uploadCutoff))));
   }
 
   /**
@@ -172,9 +293,10 @@ public final class Catalog implements AutoCloseable {
    */
   public DeletedValues findDeletedValues(
       String name, CleanupOptions options, DeletedValues.Query query) {
+    String directory = resolveDirectory(name);
     return Blocking.awaitResult(
         catalog.retryDuringOutage(
-            () -> ErasureQueries.findDeletedValues(getEngine(name), options, query)));
+            () -> ErasureQueries.findDeletedValues(getEngine(directory), options, query)));
   }
 
   /**
@@ -182,9 +304,10 @@ public final class Catalog implements AutoCloseable {
    * restore can add a file again, so call this after the erasure.
    */
   public Optional<ErasureDelay> describeImportedFiles(String name, DeletedValues values) {
+    String directory = resolveDirectory(name);
     return Blocking.awaitResult(
         catalog.retryDuringOutage(
-            () -> ErasureQueries.describeImportedFiles(values, getEngine(name))));
+            () -> ErasureQueries.describeImportedFiles(values, getEngine(directory))));
   }
 
   /**
@@ -193,7 +316,7 @@ public final class Catalog implements AutoCloseable {
    * @return false if it had that version
    */
   public boolean upgradeDroppedTable(String name) {
-    return Blocking.awaitResult(catalog.upgradeDroppedTable(name));
+    return Blocking.awaitResult(catalog.upgradeDroppedTable(resolveDirectory(name)));
   }
 
   /** Returns the wall clock of this catalog's scheduler. */

@@ -154,7 +154,7 @@ final class ChangeReader {
     }
     ChangesRequest.Builder request =
         ChangesRequest.newBuilder()
-            .setTable(session.getName())
+            .setTable(session.getDirectory())
             .setAcceptsRedacted(acceptsRedacted)
             .setConfirmsHead(confirmsHead)
             .setAfterVersion(startVersion)

@@ -55,4 +55,9 @@ public final class CommitConflictException extends CommitRefusedException {
   HoldResponse getHold() {
     return hold;
   }
+
+  static CommitConflictException reportRename(String name) {
+    return new CommitConflictException(
+        Refusal.newBuilder().setMessage("A concurrent rename has moved the name " + name).build());
+  }
 }

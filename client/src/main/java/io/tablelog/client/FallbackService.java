@@ -2,10 +2,13 @@ package io.tablelog.client;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.tablelog.core.engine.TableAccess;
 import io.tablelog.core.message.CallerRights;
+import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.message.TokenPrincipals;
+import io.tablelog.core.message.ViewChange;
 import io.tablelog.core.routing.ServerConnection;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.Caller;
@@ -59,13 +62,16 @@ final class FallbackService implements TableService {
                 "No server is reachable to check this client's token for table %s; enable direct fallback to rely on the rights that a server last reported"
                     .formatted(request.getTable()));
           }
-          TableRequest<R> authorized = request.editCommit(known::authorizeRequest);
-          known.checkRight(request.getTable(), authorized.getRequiredRight());
+          if (!tokenFingerprint.isEmpty() && isRename(request)) {
+            throw new ServiceException(
+                ServiceException.Code.SERVER_UNAVAILABLE,
+                "No server is reachable to check that the rename widens no token's rights");
+          }
           // This process may lack a storage permission that the servers have, and then waits for
           // them.
           return Futures.recoverFailure(
-              engines
-                  .sendRequest(authorized, context)
+              new TableAccess(engines.getPool())
+                  .sendRequest(known, engines, request, context)
                   .thenApply(response -> addRights(response, known)),
               ServiceException.class,
               failure ->
@@ -74,6 +80,17 @@ final class FallbackService implements TableService {
                           ? failure.withCode(ServiceException.Code.STORAGE_UNAVAILABLE)
                           : failure));
         });
+  }
+
+  private static boolean isRename(TableRequest<?> request) {
+    if (!(request.message() instanceof CommitRequest commit)) {
+      return false;
+    }
+    ViewChange view = commit.getCatalogChange().getChangeView();
+    return commit.getRecord().getEntry().hasNaming()
+        || (view.hasPrevious()
+            && view.hasNext()
+            && !view.getPrevious().getName().equals(view.getNext().getName()));
   }
 
   /** A renewal by lease id first reads the table's description, to detect a drop. */

@@ -45,7 +45,7 @@ record FilePresence(TableSession session) {
     String problem = "File %s does not exist in %s".formatted(missing, session.getLocation());
     ReadRequest.Builder request =
         ReadRequest.newBuilder()
-            .setTable(session.getName())
+            .setTable(session.getDirectory())
             .setIncludesLeases(true)
             .setBatch(batch.toKey(session.getIncarnation()));
     return session

@@ -43,7 +43,7 @@ final class FormatUpgrade {
     return session
         .sendRead(ReadRequest.newBuilder())
         .thenCompose(
-            head -> raiseFormatVersion(catalog, session.getService(), session.getName(), head))
+            head -> raiseFormatVersion(catalog, session.getService(), session.getDirectory(), head))
         .thenCompose(
             raised ->
                 Futures.repeatStep(this::numberNextPage)

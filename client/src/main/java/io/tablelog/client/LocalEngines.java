@@ -3,6 +3,8 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tablelog.core.catalog.CatalogService;
+import io.tablelog.core.catalog.RenameRule;
 import io.tablelog.core.engine.EngineMemory;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
@@ -50,7 +52,12 @@ final class LocalEngines implements TableService {
 
   @Override
   public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
-    return Futures.callOperation(() -> getPool().sendRequest(request, context));
+    return Futures.callOperation(
+        () -> {
+          EnginePool engines = getPool();
+          return new CatalogService(engines, engines.getCatalogLog(), RenameRule.ALLOW_ALL)
+              .sendRequest(request, context);
+        });
   }
 
   synchronized EnginePool getPool() {

@@ -75,9 +75,10 @@ final class MemberOutcomes {
 
   /** Reads the original entry and the restores once for all members that {@code version} holds. */
   private CompletableFuture<Void> confirmDuplicates(long version, List<Integer> indexes) {
-    return BatchHistory.readEntry(session.getService(), session.getName(), version)
+    return BatchHistory.readEntry(session.getService(), session.getDirectory(), version)
         .thenAcceptBoth(
-            RestoreHistory.findUndoingRestore(session.getService(), session.getName(), version),
+            RestoreHistory.findUndoingRestore(
+                session.getService(), session.getDirectory(), version),
             (original, restore) -> compareMembers(original.getEntry(), restore, indexes))
         .exceptionallyCompose(
             failure -> {

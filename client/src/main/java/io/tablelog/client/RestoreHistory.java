@@ -73,7 +73,7 @@ final class RestoreHistory {
         commitVersion,
         head.getVersion(),
         session.getName());
-    return collectRestores(session.getService(), session.getName(), head);
+    return collectRestores(session.getService(), session.getDirectory(), head);
   }
 
   /** The table state lists the restores that cleanup has not passed; the log has the others. */

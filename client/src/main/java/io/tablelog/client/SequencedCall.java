@@ -270,7 +270,8 @@ final class SequencedCall {
     }
     long requestId = member.toProto().getRequestId();
     return translateFailure(
-            BatchHistory.readEntry(session.getService(), session.getName(), result.getVersion()),
+            BatchHistory.readEntry(
+                session.getService(), session.getDirectory(), result.getVersion()),
             Failures::translateConfirmationFailure)
         .thenApply(
             original ->

@@ -80,7 +80,7 @@ public final class SequencerClient {
         session,
         getRoute(table),
         BatchRequest.newBuilder()
-            .setTable(session.getName())
+            .setTable(session.getDirectory())
             .setIncarnation(session.getIncarnation())
             .setKind(kind)
             .setValueByteCount(valueByteCount),
@@ -93,7 +93,7 @@ public final class SequencerClient {
     SequencerClient client = table.getCatalog().getSequencers();
     TableSession session = table.getAsync().getSession();
     return client.routes.computeIfAbsent(
-        new TableKey(session.getName(), session.getIncarnation()),
+        new TableKey(session.getDirectory(), session.getIncarnation()),
         key ->
             new SequencerRoute(
                 ServerRanking.rankServers(key.name(), client.connections.keySet()).stream()

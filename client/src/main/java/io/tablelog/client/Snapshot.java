@@ -2,6 +2,7 @@ package io.tablelog.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tablelog.core.catalog.DirectoryHead;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
@@ -56,6 +57,11 @@ public final class Snapshot {
     this.statistics = statistics;
     this.scanListener = scanListener;
     this.totalsCheck = totalsCheck;
+  }
+
+  /** Returns the name that the table had when this snapshot was read. */
+  public String getTableName() {
+    return new DirectoryHead(session.getDirectory(), description).getName();
   }
 
   public long getVersion() {

@@ -8,6 +8,7 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.service.TableNames;
 import io.tablelog.core.verify.Verification;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
@@ -49,6 +50,16 @@ public final class Table {
 
   public String getName() {
     return table.getName();
+  }
+
+  /** Returns the table's subdirectory of the warehouse, which a rename keeps. */
+  public String getDirectory() {
+    return table.getDirectory();
+  }
+
+  /** Returns {@code DIRECTORY/}, by which a {@link Catalog} finds this table after any rename. */
+  public String getReference() {
+    return TableNames.referToDirectory(getDirectory());
   }
 
   /**
@@ -339,7 +350,7 @@ public final class Table {
    */
   public boolean writeCheckpoint() {
     checkNotDropped();
-    return catalog.writeCheckpoint(getName());
+    return catalog.writeCheckpoint(getDirectory());
   }
 
   /**
@@ -356,7 +367,7 @@ public final class Table {
   /** Runs one cleanup pass, as {@link Catalog#cleanupTable} does. */
   public CleanupResult runCleanup(CleanupOptions options) {
     checkNotDropped();
-    return catalog.cleanupTable(getName(), options);
+    return catalog.cleanupTable(getReference(), options);
   }
 
   /** Replays the whole log from storage, and checks the checkpoint and that all files exist. */
@@ -372,7 +383,7 @@ public final class Table {
                   }
                   return null;
                 }));
-    return catalog.verifyTable(getName());
+    return catalog.verifyTable(getDirectory());
   }
 
   private void checkNotDropped() {

@@ -45,12 +45,18 @@ public final class TableCreation implements TableWrite {
   /** The default checks, one for each recorded read. Guarded by the lock of {@link #commit}. */
   private final List<DefinitionCheck> replacedFieldChecks = new ArrayList<>();
 
-  TableCreation(AsyncCatalog catalog, TableSession session, HeldLease lease, ReadResponse head) {
+  TableCreation(
+      AsyncCatalog catalog,
+      TableSession session,
+      HeldLease lease,
+      ReadResponse head,
+      long renameCount) {
     this.catalog = catalog;
     this.session = session;
     this.commit = new PendingCommit(session, lease, "create");
     Creation.Builder creation =
         request
+            .setRenameCount(renameCount)
             .getCreationBuilder()
             .setDefinition(TableDefinitionCodec.encodeDefinition(session.getDefinition()));
     if (head.getExists()) {

@@ -4,20 +4,19 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tablelog.core.catalog.DirectoryHead;
+import io.tablelog.core.catalog.TableLocations;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.lease.LeaseTarget;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
-import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Listings;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableDefinitionCodec;
-import io.tablelog.core.service.TableNames;
 import io.tablelog.core.service.TableService;
-import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.PrefixedObjectStore;
 import java.util.Optional;
@@ -25,12 +24,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
 /** Creates the table of one name, after checking that its name and its location are free. */
-record TableCreator(AsyncCatalog catalog, Scheduler scheduler, TableService service, String name) {
-  /** The keys that the protocol allows to be stale or wrong, and so to exist without a log. */
-  private static final Pattern HINT_KEY =
-      Pattern.compile("create_probe|log_(hint|yield|pack_\\d+)");
+record TableCreator(
+    AsyncCatalog catalog, Scheduler scheduler, TableService service, DirectoryHead table) {
 
-  /** With the uploads, the other keys that an unfinished creation and its cleanup can leave. */
+  /**
+   * With the uploads and the hints, the keys that an unfinished creation and its cleanup can leave.
+   */
   private static final Pattern LOG_KEY =
       Pattern.compile(
           "log/(inbox/)?\\d+|cleanup_(clock|sweep|sweep_progress)|retention_(short_)?\\d+(_barrier)?");
@@ -47,7 +46,8 @@ record TableCreator(AsyncCatalog catalog, Scheduler scheduler, TableService serv
         .thenCompose(
             head -> {
               TableSession session = createSession(head.getIncarnation(), definition);
-              CommitRequest.Builder request = CommitRequest.newBuilder();
+              CommitRequest.Builder request =
+                  CommitRequest.newBuilder().setRenameCount(table.getRenameCount());
               request
                   .getRecordBuilder()
                   .getEntryBuilder()
@@ -63,61 +63,63 @@ record TableCreator(AsyncCatalog catalog, Scheduler scheduler, TableService serv
             });
   }
 
-  CompletableFuture<TableCreation> beginCreation(Mode mode, TableDefinition definition) {
-    return Futures.releaseIfAbandoned(
-        openCreation(mode, definition), TableCreator::abandonCreation);
-  }
-
   static void abandonCreation(TableCreation creation) {
     var unused = creation.closeAsync();
   }
 
-  private CompletableFuture<TableCreation> openCreation(Mode mode, TableDefinition definition) {
+  CompletableFuture<TableCreation> openCreation(Mode mode, TableDefinition definition) {
     return checkHead(mode)
         .thenCompose(
             head -> {
               checkState(
                   head.hasFormat(),
                   "A server of table %s cannot create a table with its files; upgrade all servers first",
-                  name);
+                  table.getName());
               if (head.getExists()) {
-                TableFormats.requireVersion2(head.getFormat(), name, "Replacing a table");
+                TableFormats.requireVersion2(
+                    head.getFormat(), table.getName(), "Replacing a table");
               }
               TableSession session = createSession(TableSession.NO_INCARNATION, definition);
               return catalog
                   .openTransactionLease(session.getLeaseTarget(), catalog.getLeaseTimeout())
-                  .thenApply(lease -> new TableCreation(catalog, session, lease, head));
+                  .thenApply(
+                      lease ->
+                          new TableCreation(catalog, session, lease, head, table.getRenameCount()));
             });
   }
 
-  CompletableFuture<Optional<Committed>> findCreation(BatchId batch, String operation) {
+  static CompletableFuture<Optional<Committed>> findCreation(
+      AsyncCatalog catalog,
+      TableService service,
+      String directory,
+      BatchId batch,
+      String operation) {
     return Failures.callTranslated(
         () ->
-            lookUpBatch(batch, TableSession.NO_INCARNATION)
+            lookUpBatch(service, directory, batch, TableSession.NO_INCARNATION)
                 // The original may also be a plain overwrite of the table, or of one that it
                 // replaced.
                 .thenCompose(
                     head ->
                         head.hasBatch() || !head.getExists()
                             ? completedFuture(head)
-                            : lookUpBatch(batch, head.getIncarnation()))
+                            : lookUpBatch(service, directory, batch, head.getIncarnation()))
                 .thenCompose(
                     found -> {
-                      catalog.recordVersion(name, found.getVersion());
-                      return BatchHistory.findDuplicate(service, name, found, batch, operation);
+                      catalog.recordVersion(directory, found.getVersion());
+                      return BatchHistory.findDuplicate(
+                          service, directory, found, batch, operation);
                     }));
   }
 
-  private CompletableFuture<ReadResponse> lookUpBatch(BatchId batch, long incarnation) {
+  private static CompletableFuture<ReadResponse> lookUpBatch(
+      TableService service, String directory, BatchId batch, long incarnation) {
     return service.readSnapshot(
-        ReadRequest.newBuilder()
-            .setTable(TableNames.validateName(name))
-            .setBatch(batch.toKey(incarnation))
-            .build());
+        ReadRequest.newBuilder().setTable(directory).setBatch(batch.toKey(incarnation)).build());
   }
 
   private CompletableFuture<ReadResponse> checkHead(Mode mode) {
-    return AsyncCatalog.readHead(service, name)
+    return completedFuture(table.head())
         .thenCompose(
             head ->
                 head.getLogSequence() == 0 && mode != Mode.REPLACE
@@ -130,36 +132,36 @@ record TableCreator(AsyncCatalog catalog, Scheduler scheduler, TableService serv
                     : completedFuture(head))
         .thenApply(
             head -> {
+              if (head.getNaming().getRenameCount() != table.getRenameCount()) {
+                throw CommitConflictException.reportRename(table.getName());
+              }
               if (mode == Mode.CREATE && head.getExists()) {
-                throw new TableExistsException("Table %s exists already".formatted(name));
+                throw new TableExistsException(
+                    "Table %s exists already".formatted(table.getName()));
               }
-              if (mode == Mode.REPLACE && !head.getExists()) {
-                throw catalog.createNotFoundException(name);
-              }
+
               return head;
             });
   }
 
   /** Refuses a location that holds objects but no log. Yields {@code head}, or a newer one. */
   private CompletableFuture<ReadResponse> checkLocation(ReadResponse head) {
-    ObjectStore store = new PrefixedObjectStore(catalog.getObjectStore(), name);
     return Failures.callTranslated(
-            () -> catalog.createStorageCalls().callWithDeadline(() -> store.listObjects("", "")))
+            () ->
+                catalog
+                    .createStorageCalls()
+                    .callWithDeadline(
+                        () ->
+                            TableLocations.findObject(catalog.getObjectStore(), table.directory())))
         .thenCompose(
-            page ->
-                page.objects().stream()
-                    .map(ObjectInfo::key)
-                    .filter(key -> !HINT_KEY.matcher(key).matches())
-                    .findFirst()
-                    .map(key -> requireConcurrentCreator(store.getLocation(key)))
-                    .orElse(completedFuture(head)));
+            object -> object.map(this::requireConcurrentCreator).orElse(completedFuture(head)));
   }
 
   /**
    * Refuses a location whose log has only unfinished creations, if another program writes there.
    */
   private CompletableFuture<Void> rejectForeignKeys() {
-    ObjectStore store = new PrefixedObjectStore(catalog.getObjectStore(), name);
+    ObjectStore store = new PrefixedObjectStore(catalog.getObjectStore(), table.directory());
     return Failures.callTranslated(
         () ->
             Listings.visitRange(
@@ -175,13 +177,13 @@ record TableCreator(AsyncCatalog catalog, Scheduler scheduler, TableService serv
   }
 
   private static boolean isOwnKey(String key) {
-    return HINT_KEY.matcher(key).matches()
+    return TableLocations.isHintKey(key)
         || LOG_KEY.matcher(key).matches()
         || Upload.parseKey(key).isPresent();
   }
 
   private CompletableFuture<ReadResponse> requireConcurrentCreator(String objectLocation) {
-    return AsyncCatalog.readHead(service, name)
+    return AsyncCatalog.readHead(service, table.directory())
         .thenApply(
             head -> {
               requireOwnObject(head.getLogSequence() > 0, objectLocation);
@@ -193,14 +195,14 @@ record TableCreator(AsyncCatalog catalog, Scheduler scheduler, TableService serv
     checkArgument(
         isOwn,
         "Cannot create table %s: its location is not empty, and holds %s. Choose another name, or move the files",
-        name,
+        table.getName(),
         objectLocation);
   }
 
   private TableSession createSession(long incarnation, TableDefinition definition) {
     return catalog.createSession(
-        new LeaseTarget(scheduler, service, name, incarnation),
-        service,
+        table.getName(),
+        new LeaseTarget(scheduler, service, table.directory(), incarnation),
         incarnation,
         incarnation,
         definition);

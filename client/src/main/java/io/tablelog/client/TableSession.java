@@ -56,6 +56,7 @@ final class TableSession {
 
   private record DescribedPage(PlanPage page, TableDefinition definition) {}
 
+  private final String name;
   private final LeaseTarget target;
   private final TableService service;
   private final HeadReadGate headReads;
@@ -70,8 +71,8 @@ final class TableSession {
   private final AtomicReference<KnownDefinition> known;
 
   TableSession(
+      String name,
       LeaseTarget target,
-      TableService service,
       PartStore parts,
       PlanCache plans,
       AtomicLong catalogVersion,
@@ -80,7 +81,8 @@ final class TableSession {
       long definitionVersion,
       TableDefinition definition) {
     this.target = target;
-    this.service = service;
+    this.name = name;
+    this.service = target.service();
     this.headReads = new HeadReadGate(target.scheduler(), requestTimeout);
     this.storageCalls = new StorageCalls(target.scheduler(), requestTimeout);
     this.parts = parts;
@@ -91,7 +93,13 @@ final class TableSession {
     catalogVersion.accumulateAndGet(version, Math::max);
   }
 
+  /** Returns the name with which the handle was loaded. */
   String getName() {
+    return name;
+  }
+
+  /** Returns the {@code table} of the handle's requests. */
+  String getDirectory() {
     return target.table();
   }
 
@@ -222,7 +230,7 @@ final class TableSession {
         .setBatch(batch.toKey(getIncarnation()))
         .setSourceId(batch.sourceId())
         .setOperation(operation);
-    return request.setTable(getName()).build();
+    return request.setTable(getDirectory()).build();
   }
 
   /**
@@ -305,7 +313,7 @@ final class TableSession {
     CompletableFuture<Committed> duplicate =
         BatchHistory.confirmDuplicate(
                 service,
-                getName(),
+                getDirectory(),
                 BatchId.fromEntry(entry),
                 entry.getOperation(),
                 version,
@@ -417,7 +425,7 @@ final class TableSession {
     KnownDefinition sent = getKnownDefinition();
     ReadRequest request =
         builder
-            .setTable(getName())
+            .setTable(getDirectory())
             .setKnownDefinitionVersion(sent.version())
             .setMinimumVersion(Math.max(builder.getMinimumVersion(), highestVersion.get()))
             .build();

@@ -265,7 +265,7 @@ public final class GrpcConnection implements ServerConnection, TableBackend, Aut
   private Metadata createHeaders(String table) {
     Metadata headers = new Metadata();
     headers.put(Wire.WAREHOUSE, warehouse);
-    headers.put(Wire.TABLE, TableNames.isValid(table) ? table : "");
+    headers.put(Wire.TABLE, TableNames.isDirectory(table) ? table : "");
     security
         .token()
         .ifPresent(token -> headers.put(Wire.AUTHORIZATION, Wire.BEARER_PREFIX + token));

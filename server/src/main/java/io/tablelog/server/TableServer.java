@@ -1,8 +1,10 @@
 package io.tablelog.server;
 
 import com.google.common.net.HostAndPort;
+import io.tablelog.core.catalog.CatalogService;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
+import io.tablelog.core.engine.TableAccess;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.iceberg.IcebergCatalog;
@@ -116,7 +118,11 @@ public final class TableServer implements AutoCloseable {
     readiness = watchReadiness(store, scheduler, closeSteps);
     RequestGate gate =
         new RequestGate(
-            principals.isPresent() ? new PrincipalResolver(pool, principals.get()) : pool,
+            new CatalogService(
+                principals.isPresent() ? new PrincipalResolver(pool, principals.get()) : pool,
+                pool.getCatalogLog(),
+                (name, newName) -> policy.get().checkRename(name, newName)),
+            new TableAccess(pool),
             new IndexPreloader(pool, scheduler)::recordPlan,
             readiness,
             settings.limits(),
@@ -250,8 +256,9 @@ public final class TableServer implements AutoCloseable {
     closeSteps.push(
         PeriodicTask.startTask(scheduler, IcebergCatalog.UPDATE_INTERVAL, catalog::updateExports)
             ::close);
-    new IcebergEndpoint(catalog, 2, pool, gate).addRoutes(http, IcebergEndpoint.PATH);
-    new IcebergEndpoint(catalog, 3, pool, gate).addRoutes(http, IcebergEndpoint.FORMAT_3_PATH);
+    new IcebergEndpoint(catalog, 2, pool, gate, scheduler).addRoutes(http, IcebergEndpoint.PATH);
+    new IcebergEndpoint(catalog, 3, pool, gate, scheduler)
+        .addRoutes(http, IcebergEndpoint.FORMAT_3_PATH);
   }
 
   private Map<String, GrpcConnection> connectPeers() {

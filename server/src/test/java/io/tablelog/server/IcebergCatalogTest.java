@@ -354,8 +354,8 @@ final class IcebergCatalogTest extends ServerFixture {
         .hasMessage("Namespace already exists: default");
     assertThatThrownBy(() -> reader.createTable(missing, schema))
         .isInstanceOf(ForbiddenException.class);
-    assertThatThrownBy(() -> reader.renameTable(IDENTIFIER, missing))
-        .isInstanceOf(ForbiddenException.class);
+    assertThatThrownBy(() -> reader.renameTable(IDENTIFIER, IDENTIFIER))
+        .isInstanceOf(AlreadyExistsException.class);
   }
 
   @ParameterizedTest

@@ -31,7 +31,7 @@ public final class DoctorCommand extends BaseCommand {
   @Parameters(
       arity = "0..1",
       paramLabel = "TABLE",
-      description = "Probe under this table, for a role that may use only some tables.")
+      description = "Probe under this table directory, for a role that may use only some tables.")
   private @Nullable String tableName;
 
   @Option(names = "--read-only", description = "Write nothing, as for the role of a reader.")

@@ -2,6 +2,8 @@ package io.tablelog.cli.framework;
 
 import io.tablelog.client.Catalog;
 import io.tablelog.client.CatalogBuilder;
+import java.util.List;
+import java.util.function.Function;
 
 /** A subcommand that works on the catalog which the global options name. */
 public abstract class CatalogCommand extends BaseCommand {
@@ -25,4 +27,13 @@ public abstract class CatalogCommand extends BaseCommand {
 
   /** Throws {@link IllegalArgumentException} for bad usage, before any storage request. */
   protected void validateArguments() {}
+
+  /** Prints {@code elements} as a JSON array, or one line for each. */
+  protected final <T> void printList(List<T> elements, Function<T, String> formatLine) {
+    if (getOptions().isJson()) {
+      getConsole().printJsonArray(elements.iterator());
+    } else {
+      elements.stream().map(formatLine).forEach(getConsole()::printLine);
+    }
+  }
 }

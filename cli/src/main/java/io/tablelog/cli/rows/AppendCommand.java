@@ -20,7 +20,12 @@ public final class AppendCommand extends FileJobCommand {
   @Override
   Job prepareJob(Catalog catalog, DataEngine engine, String name) {
     // With servers, the upload would be the first storage request, which takes 0.1 s longer.
-    var unused = catalog.getObjectStore().headObject(TableNames.validateName(name));
+    var unused =
+        catalog
+            .getObjectStore()
+            .headObject(
+                TableNames.parseDirectoryReference(name)
+                    .orElseGet(() -> TableNames.normalizeName(name)));
     return super.prepareJob(catalog, engine, name);
   }
 

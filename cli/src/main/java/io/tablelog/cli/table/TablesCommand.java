@@ -2,8 +2,9 @@ package io.tablelog.cli.table;
 
 import io.tablelog.cli.framework.CatalogCommand;
 import io.tablelog.client.Catalog;
-import java.util.List;
+import io.tablelog.core.service.TableNames;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** The {@code tables} subcommand. */
 @Command(
@@ -11,13 +12,19 @@ import picocli.CommandLine.Command;
     description = "List the tables of the warehouse.",
     footer = "  tablelog tables --warehouse s3://bucket/warehouse")
 public final class TablesCommand extends CatalogCommand {
+  @Option(
+      names = "--dropped",
+      description = "List the dropped tables instead, with their directories.")
+  private boolean listsDropped;
+
   @Override
   protected void runWithCatalog(Catalog catalog) {
-    List<String> names = catalog.listTables();
-    if (getOptions().isJson()) {
-      getConsole().printJsonArray(names.iterator());
+    if (listsDropped) {
+      printList(
+          catalog.listDroppedTables(),
+          table -> table.name() + " " + TableNames.referToDirectory(table.directory()));
     } else {
-      names.forEach(getConsole()::printLine);
+      printList(catalog.listTables(), name -> name);
     }
   }
 }

@@ -11,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The values of a {@link TablelogSink.Builder}, with the table's id and definition at submission.
  *
+ * @param tableReference finds the table after a rename
  * @param writerId null for the id in the job's state, or else a generated one
  */
 record SinkSettings(
     TableConnection connection,
+    String tableReference,
     String tableId,
     TableDefinition definition,
     @Nullable String writerId,
@@ -25,6 +27,7 @@ record SinkSettings(
   SinkSettings withWriterId(String newWriterId) {
     return new SinkSettings(
         connection,
+        tableReference,
         tableId,
         definition,
         newWriterId,

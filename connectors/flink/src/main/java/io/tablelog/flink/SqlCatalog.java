@@ -2,23 +2,29 @@ package io.tablelog.flink;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.TableExistsException;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableProperties;
+import io.tablelog.core.service.TableNames;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.flink.table.catalog.CatalogBaseTable;
+import org.apache.flink.table.catalog.CatalogDatabase;
 import org.apache.flink.table.catalog.CatalogTable;
 import org.apache.flink.table.catalog.Column;
 import org.apache.flink.table.catalog.ObjectPath;
 import org.apache.flink.table.catalog.ResolvedCatalogTable;
 import org.apache.flink.table.catalog.ResolvedSchema;
+import org.apache.flink.table.catalog.exceptions.DatabaseAlreadyExistException;
+import org.apache.flink.table.catalog.exceptions.DatabaseNotEmptyException;
 import org.apache.flink.table.catalog.exceptions.DatabaseNotExistException;
 import org.apache.flink.table.catalog.exceptions.TableAlreadyExistException;
 import org.apache.flink.table.catalog.exceptions.TableNotExistException;
@@ -28,7 +34,7 @@ import org.apache.flink.table.types.logical.RowType;
  * The tables of one warehouse in Flink SQL. Each call connects anew, because a job's program never
  * closes its catalogs.
  */
-final class SqlCatalog extends SingleDatabaseCatalog {
+final class SqlCatalog extends MinimalCatalog {
   private final Supplier<Catalog> clientFactory;
   private final Map<String, String> tableOptions;
   private final boolean allowsDrop;
@@ -45,10 +51,66 @@ final class SqlCatalog extends SingleDatabaseCatalog {
   }
 
   @Override
+  public List<String> listDatabases() {
+    try (Catalog client = clientFactory.get()) {
+      return client.listNamespaces();
+    }
+  }
+
+  @Override
+  public boolean databaseExists(String name) {
+    return name.equals(getDefaultDatabase()) || listDatabases().contains(name);
+  }
+
+  @Override
+  public void createDatabase(String name, CatalogDatabase database, boolean ignoreIfExists)
+      throws DatabaseAlreadyExistException {
+    if (!database.getProperties().isEmpty() || !Strings.isNullOrEmpty(database.getComment())) {
+      throw createRefusal("store the properties or the comment of a database");
+    }
+    try (Catalog client = clientFactory.get()) {
+      if ((databaseExists(name) || !client.createNamespace(name)) && !ignoreIfExists) {
+        throw new DatabaseAlreadyExistException(getName(), name);
+      }
+    }
+  }
+
+  @Override
+  public void dropDatabase(String name, boolean ignoreIfNotExists, boolean cascade)
+      throws DatabaseNotExistException, DatabaseNotEmptyException {
+    try (Catalog client = clientFactory.get()) {
+      if ((!databaseExists(name) || !client.dropNamespace(name)) && !ignoreIfNotExists) {
+        throw new DatabaseNotExistException(getName(), name);
+      }
+    } catch (TableExistsException e) {
+      if (cascade) {
+        throw createRefusal("drop a database together with its tables; drop those first");
+      }
+      throw new DatabaseNotEmptyException(getName(), name, e);
+    }
+  }
+
+  private static String getTableName(ObjectPath path) {
+    return TableNames.qualifyName(path.getDatabaseName(), path.getObjectName());
+  }
+
+  /** A sink's default table is its object name in the default namespace. */
+  private Map<String, String> getSinkOptions(ObjectPath path) {
+    Map<String, String> options = new HashMap<>(tableOptions);
+    if (!path.getDatabaseName().equals(getDefaultDatabase())) {
+      options.put(TablelogTableFactory.TABLE.key(), getTableName(path));
+    }
+    return options;
+  }
+
+  @Override
   public List<String> listTables(String database) throws DatabaseNotExistException {
     checkDatabase(database);
     try (Catalog client = clientFactory.get()) {
-      return client.listTables();
+      return client.listTables().stream()
+          .filter(name -> TableNames.getNamespace(name).equals(database))
+          .map(TableNames::getSimpleName)
+          .toList();
     }
   }
 
@@ -63,7 +125,7 @@ final class SqlCatalog extends SingleDatabaseCatalog {
                 .fromRowDataType(SqlTypes.toRowType(definition.getSchema().getFields()))
                 .build())
         .comment(definition.getProperties().get("comment"))
-        .options(tableOptions)
+        .options(getSinkOptions(path))
         .build();
   }
 
@@ -77,7 +139,7 @@ final class SqlCatalog extends SingleDatabaseCatalog {
       return Optional.empty();
     }
     try (Catalog client = clientFactory.get()) {
-      return Optional.of(client.loadTable(path.getObjectName()).getDefinition());
+      return Optional.of(client.loadTable(getTableName(path)).getDefinition());
     } catch (TableNotFoundException e) {
       return Optional.empty();
     }
@@ -91,7 +153,7 @@ final class SqlCatalog extends SingleDatabaseCatalog {
       throw createRefusal("store a view; use CREATE TEMPORARY VIEW");
     }
     try (Catalog client = clientFactory.get()) {
-      client.createTable(path.getObjectName(), createDefinition(resolved));
+      client.createTable(getTableName(path), createDefinition(resolved));
     } catch (TableExistsException e) {
       if (!ignoreIfExists) {
         throw new TableAlreadyExistException(getName(), path, e);
@@ -100,9 +162,17 @@ final class SqlCatalog extends SingleDatabaseCatalog {
   }
 
   private TableDefinition createDefinition(ResolvedCatalogTable table) {
-    // CREATE TABLE LIKE repeats the options of this catalog.
+    // CREATE TABLE LIKE repeats the options of this catalog, and the qualified name of its source.
     checkArgument(
-        tableOptions.entrySet().containsAll(table.getOptions().entrySet()),
+        tableOptions
+            .entrySet()
+            .containsAll(
+                Maps.filterKeys(
+                        table.getOptions(),
+                        key ->
+                            !key.equals(TablelogTableFactory.TABLE.key())
+                                || !table.getOptions().getOrDefault(key, "").contains("."))
+                    .entrySet()),
         "The Tablelog catalog %s cannot store the options %s. Use CREATE TEMPORARY TABLE for another connector, and an OPTIONS hint for the options of a sink",
         getName(),
         table.getOptions().keySet());
@@ -148,13 +218,23 @@ final class SqlCatalog extends SingleDatabaseCatalog {
               .formatted(path.getObjectName()));
     }
     try (Catalog client = clientFactory.get()) {
-      client.dropTable(path.getObjectName());
+      client.dropTable(getTableName(path));
     }
   }
 
   @Override
-  public void renameTable(ObjectPath path, String newName, boolean ignoreIfNotExists) {
-    throw createRefusal("rename a table");
+  public void renameTable(ObjectPath path, String newName, boolean ignoreIfNotExists)
+      throws TableNotExistException, TableAlreadyExistException {
+    ObjectPath newPath = new ObjectPath(path.getDatabaseName(), newName);
+    try (Catalog client = clientFactory.get()) {
+      client.renameTable(getTableName(path), getTableName(newPath));
+    } catch (TableExistsException e) {
+      throw new TableAlreadyExistException(getName(), newPath, e);
+    } catch (TableNotFoundException e) {
+      if (!ignoreIfNotExists) {
+        throw new TableNotExistException(getName(), path, e);
+      }
+    }
   }
 
   @Override

@@ -13,7 +13,7 @@ record TableClient(Catalog catalog, Table table) implements AutoCloseable {
     try (var unused = TemporaryClassLoaderContext.of(TableClient.class.getClassLoader())) {
       Catalog catalog = settings.connection().openCatalog(leaseOwner);
       try {
-        Table table = catalog.loadTable(settings.connection().tableName());
+        Table table = catalog.loadTable(settings.tableReference());
         if (!table.getId().equals(settings.tableId())) {
           throw JobFailures.createPermanentFailure(
               "%s is not the table that the job was submitted for: it was dropped and created again, or the warehouse is not shared"

@@ -148,6 +148,7 @@ public abstract class TablelogSink implements Sink<Row> {
         Table table = catalog.loadTable(tableName);
         return new SinkSettings(
             connection,
+            table.getReference(),
             table.getId(),
             table.getDefinition(),
             writerId,

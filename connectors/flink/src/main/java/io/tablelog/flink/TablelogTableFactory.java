@@ -2,6 +2,7 @@ package io.tablelog.flink;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
+import io.grpc.Context;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -21,7 +22,7 @@ public final class TablelogTableFactory implements DynamicTableSinkFactory {
 
   static final ConfigOption<String> WAREHOUSE =
       ConfigOptions.key("warehouse").stringType().noDefaultValue();
-  private static final ConfigOption<String> TABLE =
+  static final ConfigOption<String> TABLE =
       ConfigOptions.key("table").stringType().noDefaultValue();
   private static final ConfigOption<String> SERVERS =
       ConfigOptions.key("servers").stringType().defaultValue("");

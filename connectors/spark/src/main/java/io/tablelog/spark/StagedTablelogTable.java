@@ -6,6 +6,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.spark.convert.SparkSchemas;
 import io.tablelog.spark.session.CachedTables;
 import io.tablelog.spark.session.DriverResources;
+import io.tablelog.spark.session.Identifiers;
 import io.tablelog.spark.session.WriterApi;
 import io.tablelog.spark.write.CreationWrite;
 import io.tablelog.spark.write.SchemaEvolution;
@@ -17,7 +18,6 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.V2CreateTablePlan;
 import org.apache.spark.sql.connector.catalog.Column;
-import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.connector.catalog.StagedTable;
 import org.apache.spark.sql.connector.catalog.SupportsV1OverwriteWithSaveAsTable;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
@@ -154,8 +154,7 @@ final class StagedTablelogTable implements StagedTable, SupportsWrite {
     // Spark invalidates only the cache of this catalog.
     DriverResources.getCurrent().expireHeads(target.name());
     CachedTables.refreshAliases(
-        name.substring(0, name.indexOf('.')),
-        Identifier.of(new String[] {TablelogCatalog.NAMESPACE}, target.name()));
+        name.substring(0, name.indexOf('.')), Identifiers.fromName(target.name()));
   }
 
   @Override

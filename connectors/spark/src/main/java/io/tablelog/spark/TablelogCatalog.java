@@ -3,15 +3,18 @@ package io.tablelog.spark;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 
+import io.tablelog.client.Catalog;
 import io.tablelog.client.TableExistsException;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.service.TableNames;
 import io.tablelog.spark.extension.RefuseCaching;
 import io.tablelog.spark.partition.TransformFunctions;
 import io.tablelog.spark.procedure.Procedures;
 import io.tablelog.spark.session.CachedTables;
 import io.tablelog.spark.session.ConnectorRules;
 import io.tablelog.spark.session.DriverResources;
+import io.tablelog.spark.session.Identifiers;
 import io.tablelog.spark.session.SparkVersions;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.Warehouse;
@@ -26,8 +29,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import org.apache.spark.sql.catalyst.analysis.NamespaceAlreadyExistsException;
 import org.apache.spark.sql.catalyst.analysis.NoSuchNamespaceException;
 import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
+import org.apache.spark.sql.catalyst.analysis.NonEmptyNamespaceException;
 import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException;
 import org.apache.spark.sql.catalyst.plans.logical.CreateTableAsSelect;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
@@ -46,10 +51,7 @@ import org.apache.spark.sql.connector.catalog.procedures.UnboundProcedure;
 import org.apache.spark.sql.execution.command.ExplainCommand;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
-/**
- * The Spark catalog of one warehouse. Its tables are in the namespace "default", and its procedures
- * in "system".
- */
+/** The Spark catalog of one warehouse. Its procedures are in the namespace "system". */
 public final class TablelogCatalog
     implements StagingTableCatalog,
         SupportsNamespaces,
@@ -93,7 +95,8 @@ public final class TablelogCatalog
   public Identifier[] listTables(String[] namespace) throws NoSuchNamespaceException {
     checkNamespace(namespace);
     return getWarehouse().getCatalog().listTables().stream()
-        .map(table -> Identifier.of(namespace, table))
+        .filter(table -> isInNamespace(table, namespace))
+        .map(table -> Identifier.of(namespace, TableNames.getSimpleName(table)))
         .toArray(Identifier[]::new);
   }
 
@@ -148,8 +151,8 @@ public final class TablelogCatalog
   private Optional<TableVersion> findVersion(
       Identifier identifier, Function<String, TableVersion> loader) {
     try {
-      return namespaceExists(identifier.namespace())
-          ? Optional.of(callInterruptibly(() -> loader.apply(identifier.name())))
+      return findNamespace(identifier.namespace()).isPresent()
+          ? Optional.of(callInterruptibly(() -> loader.apply(Identifiers.toName(identifier))))
           : Optional.empty();
     } catch (TableNotFoundException e) {
       return Optional.empty();
@@ -180,11 +183,12 @@ public final class TablelogCatalog
     try {
       getWarehouse()
           .getCatalog()
-          .createTable(identifier.name(), TableDefinitions.createDefinition(info));
+          .createTable(Identifiers.toName(identifier), TableDefinitions.createDefinition(info));
     } catch (TableExistsException e) {
       throw new TableAlreadyExistsException(identifier);
     }
-    return new TablelogTable(qualifyName(identifier), getWarehouse().loadHead(identifier.name()));
+    return new TablelogTable(
+        qualifyName(identifier), getWarehouse().loadHead(Identifiers.toName(identifier)));
   }
 
   /**
@@ -237,7 +241,8 @@ public final class TablelogCatalog
     return new StagedTablelogTable(
         qualifyName(identifier),
         info,
-        new CreationWrite.Target(getWarehouse(), identifier.name(), definition, action, replaced),
+        new CreationWrite.Target(
+            getWarehouse(), Identifiers.toName(identifier), definition, action, replaced),
         getRunningStatement());
   }
 
@@ -260,23 +265,23 @@ public final class TablelogCatalog
     TableVersion head = loadHead(identifier);
     if (changes.length > 0) {
       head.table().alterTable(TableDefinitions.convertChanges(head.getDefinition(), changes));
-      refreshCachedData(identifier.name());
+      refreshCachedData(Identifiers.toName(identifier));
     }
     return loadTable(identifier);
   }
 
   private void refreshCachedData(String tableName) {
-    CachedTables.refreshTable(name, Identifier.of(new String[] {NAMESPACE}, tableName));
+    CachedTables.refreshTable(name, Identifiers.fromName(tableName));
   }
 
   @Override
   public boolean dropTable(Identifier identifier) {
     ConnectorRules.checkWritable();
-    if (!namespaceExists(identifier.namespace())) {
+    if (findNamespace(identifier.namespace()).isEmpty()) {
       return false;
     }
     try {
-      getWarehouse().dropTable(identifier.name());
+      getWarehouse().dropTable(Identifiers.toName(identifier));
       return true;
     } catch (TableNotFoundException e) {
       return false;
@@ -284,16 +289,41 @@ public final class TablelogCatalog
   }
 
   @Override
-  public void renameTable(Identifier from, Identifier to) {
-    throw new UnsupportedOperationException("Tablelog tables cannot be renamed");
+  public void renameTable(Identifier from, Identifier to)
+      throws NoSuchTableException, TableAlreadyExistsException {
+    ConnectorRules.checkWritable();
+    // Spark leaves the catalog's name in the new identifier.
+    Identifier target =
+        to.namespace().length == 2 && to.namespace()[0].equals(name)
+            ? Identifier.of(new String[] {to.namespace()[1]}, to.name())
+            : to;
+    try {
+      getWarehouse().renameTable(Identifiers.toName(from), Identifiers.toName(target));
+    } catch (TableNotFoundException e) {
+      throw new NoSuchTableException(from);
+    } catch (TableExistsException e) {
+      throw new TableAlreadyExistsException(target);
+    }
   }
 
   @Override
   public boolean namespaceExists(String[] namespace) {
+    return findNamespace(namespace)
+        .filter(
+            found ->
+                found.equals(NAMESPACE)
+                    || getWarehouse().getCatalog().listNamespaces().contains(found))
+        .isPresent();
+  }
+
+  private static Optional<String> findNamespace(String[] namespace) {
     // Without the connector's rules, a query could read one version for each spelling.
-    return namespace.length == 1
-        && (namespace[0].equals(NAMESPACE)
-            || (namespace[0].equalsIgnoreCase(NAMESPACE) && ConnectorRules.areInstalled()));
+    return Identifiers.findNamespace(namespace)
+        .filter(found -> found.equals(namespace[0]) || ConnectorRules.areInstalled());
+  }
+
+  private static boolean isInNamespace(String tableName, String[] namespace) {
+    return findNamespace(namespace).equals(Optional.of(TableNames.getNamespace(tableName)));
   }
 
   private void checkNamespace(String[] namespace) throws NoSuchNamespaceException {
@@ -304,7 +334,9 @@ public final class TablelogCatalog
 
   @Override
   public String[][] listNamespaces() {
-    return new String[][] {defaultNamespace()};
+    return getWarehouse().getCatalog().listNamespaces().stream()
+        .map(namespace -> new String[] {namespace})
+        .toArray(String[][]::new);
   }
 
   @Override
@@ -324,23 +356,50 @@ public final class TablelogCatalog
   }
 
   @Override
-  public void createNamespace(String[] namespace, Map<String, String> metadata) {
-    throw createNamespaceException();
+  public void createNamespace(String[] namespace, Map<String, String> metadata)
+      throws NamespaceAlreadyExistsException {
+    ConnectorRules.checkWritable();
+    if (namespaceExists(namespace)) {
+      throw new NamespaceAlreadyExistsException(namespace);
+    }
+    // Spark adds the owner by itself.
+    if (!Set.of(SupportsNamespaces.PROP_OWNER).containsAll(metadata.keySet())) {
+      throw createPropertiesException();
+    }
+    getWarehouse().getCatalog().createNamespace(String.join(".", namespace));
   }
 
   @Override
   public void alterNamespace(String[] namespace, NamespaceChange... changes) {
-    throw createNamespaceException();
+    throw createPropertiesException();
   }
 
   @Override
-  public boolean dropNamespace(String[] namespace, boolean cascade) {
-    throw createNamespaceException();
+  public boolean dropNamespace(String[] namespace, boolean cascade)
+      throws NoSuchNamespaceException, NonEmptyNamespaceException {
+    ConnectorRules.checkWritable();
+    checkNamespace(namespace);
+    checkArgument(
+        !namespace[0].equalsIgnoreCase(NAMESPACE), "The namespace %s cannot be dropped", NAMESPACE);
+    Catalog catalog = getWarehouse().getCatalog();
+    if (cascade) {
+      catalog.listViews().stream()
+          .filter(view -> isInNamespace(view, namespace))
+          .forEach(catalog::dropView);
+      catalog.listTables().stream()
+          .filter(table -> isInNamespace(table, namespace))
+          .forEach(getWarehouse()::dropTable);
+    }
+    try {
+      return catalog.dropNamespace(namespace[0]);
+    } catch (TableExistsException e) {
+      throw new NonEmptyNamespaceException(namespace);
+    }
   }
 
-  private static UnsupportedOperationException createNamespaceException() {
+  private static UnsupportedOperationException createPropertiesException() {
     return new UnsupportedOperationException(
-        "A Tablelog catalog has exactly one namespace, \"" + NAMESPACE + "\"");
+        "A Tablelog namespace has no properties, comment or location");
   }
 
   @Override

@@ -2,8 +2,10 @@ package io.tablelog.spark;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tablelog.client.Catalog;
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.read.ReadOptions;
+import io.tablelog.spark.session.Identifiers;
 import io.tablelog.spark.session.SparkVersions;
 import java.io.File;
 import java.util.ArrayList;
@@ -160,19 +162,19 @@ public final class TablelogFormat
                     new IllegalArgumentException(
                         "Location %s is in no Tablelog catalog; name the table as CATALOG.default.TABLE, or configure a catalog with warehouse=%s"
                             .formatted(location, location.getParent())));
-    checkInitializedWarehouse(catalog, location);
-    return new QualifiedName(
-        catalog, Identifier.of(new String[] {TablelogCatalog.NAMESPACE}, location.getName()));
+    Catalog client = getInitializedCatalog(catalog, location).getWarehouse().getCatalog();
+    return new QualifiedName(catalog, Identifiers.fromName(client.resolveName(location.getName())));
   }
 
   /** Spark keeps the settings that a catalog had when the session first used it. */
-  private static void checkInitializedWarehouse(String catalogName, Path location) {
+  private static TablelogCatalog getInitializedCatalog(String catalogName, Path location) {
     // CatalogManager cannot be called directly: it is a class in Spark 4.1, and an interface in
     // 4.2.
     var lookup = SparkSession.active().sessionState().analyzer().CatalogAndIdentifier();
+    var plugin =
+        lookup.unapply(Seqs.collect(Stream.of(catalogName, location.getName()))).get()._1();
     checkArgument(
-        lookup.unapply(Seqs.collect(Stream.of(catalogName, location.getName()))).get()._1()
-                instanceof TablelogCatalog catalog
+        plugin instanceof TablelogCatalog catalog
             && catalog
                 .findWarehouseSetting()
                 .map(TablelogFormat::qualifyLocation)
@@ -180,6 +182,7 @@ public final class TablelogFormat
         "Location %s is not in catalog %s, whose settings changed after this session first used it; use a new session, or restore the settings and add a catalog with another name",
         location,
         catalogName);
+    return (TablelogCatalog) plugin;
   }
 
   /** Returns the warehouses of the session's Tablelog catalogs, by catalog name. */

@@ -13,6 +13,7 @@ import io.tablelog.core.service.TableNames;
 import io.tablelog.storage.CreateResult;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.PrefixedObjectStore;
+import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -89,16 +90,27 @@ public final class CatalogLog {
         });
   }
 
-  /** Like {@link #readState}, but first creates the catalog if the warehouse has no table's log. */
+  /** Like {@link #readState}. Only an explicit upgrade creates a catalog so far. */
   public CompletableFuture<CatalogState> createIfWarehouseIsNew() {
-    return readState()
-        .thenCompose(
-            state ->
-                state.hasCatalog()
-                    ? completedFuture(state)
-                    // The first table may belong to a catalog that was created after the read.
-                    : hasTableLog()
-                        .thenCompose(hasTable -> hasTable ? readState() : createCatalog()));
+    return readState();
+  }
+
+  /**
+   * Yields the empty state instead of a failure if the storage role lacks access to the catalog.
+   */
+  public static CompletableFuture<CatalogState> ignoreDenial(
+      CompletableFuture<CatalogState> state) {
+    return Futures.recoverFailure(
+        state,
+        StorageException.class,
+        failure ->
+            failure.isAccessDenied()
+                ? completedFuture(CatalogState.EMPTY)
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  ObjectStore getWarehouse() {
+    return warehouse;
   }
 
   CompletableFuture<CatalogState> createCatalog() {
@@ -133,7 +145,7 @@ public final class CatalogLog {
     return update.result();
   }
 
-  private CompletableFuture<Boolean> hasTableLog() {
+  CompletableFuture<Boolean> hasTableLog() {
     AtomicBoolean isFound = new AtomicBoolean();
     return listTableDirectories()
         .thenApply(List::iterator)

@@ -83,7 +83,8 @@ public final class CatalogState {
   /** Returns the directories that gave up {@code name} after a drop, the latest first. */
   public List<String> listReleasedDirectories(String name) {
     return entries.values().stream()
-        .filter(entry -> entry.getIsReleased() && entry.getName().equals(name))
+        .filter(
+            entry -> entry.getIsReleased() && entry.getIsDropped() && entry.getName().equals(name))
         .sorted(Comparator.comparingLong(DirectoryEntry::getReleaseSequence).reversed())
         .map(DirectoryEntry::getDirectory)
         .toList();

@@ -125,7 +125,9 @@ public final class CompoundCommits {
     records.add(wrapEntry(data.toBuilder().setCreate(creation.getDefinition())));
     records.add(
         wrapEntry(
-            data.toBuilder().setBatch(data.getBatch().toBuilder().setIncarnation(incarnation))));
+            data.toBuilder()
+                .clearUndrop()
+                .setBatch(data.getBatch().toBuilder().setIncarnation(incarnation))));
     return records;
   }
 

@@ -40,15 +40,19 @@ public final class FormatRules {
   private static final Set<ChangeCase> VERSION_1_CHANGES =
       EnumSet.of(ChangeCase.DATA, ChangeCase.CREATE, ChangeCase.ALTER, ChangeCase.DROP);
 
-  private static final List<FormatFeature> PARTITION_FEATURES =
-      List.of(FormatFeature.PARTITION_TRANSFORMS, FormatFeature.PARTITION_EVOLUTION);
+  private static final List<FormatFeature> DESCRIPTION_FEATURES =
+      List.of(
+          FormatFeature.PARTITION_TRANSFORMS,
+          FormatFeature.PARTITION_EVOLUTION,
+          FormatFeature.TABLE_NAMES);
 
   private FormatRules() {}
 
   /** Throws a {@link ServiceException} if the client would misread the files that it asks for. */
   public static void checkRead(ReadRequest request, TableFormat format) {
-    // Without these features, a client would take the definition for an unpartitioned one.
-    for (FormatFeature feature : PARTITION_FEATURES) {
+    // Without these features, a client would take the definition for an unpartitioned one, or
+    // the directory for the name.
+    for (FormatFeature feature : DESCRIPTION_FEATURES) {
       if (feature.isEnabledIn(format)
           && request.hasCapabilities()
           && !request.getCapabilities().getFeaturesList().contains(feature.getStoredName())) {
@@ -108,6 +112,7 @@ public final class FormatRules {
     boolean startsTable =
         record.getEntry().hasCreate()
             || (request.hasCreation() && request.getCreation().getReplacedIncarnation() == 0)
+            || (record.hasSetNaming() && !header.hasDefinition())
             || (record.hasOpenLease() && header.getVersion() == 0);
     return startsTable
         && header.getFormat().getVersion() < TableFormats.CURRENT.getVersion()

@@ -208,6 +208,9 @@ public final class HistoryChecker {
 
   private CompletableFuture<Optional<Refusal>> findRefusal(
       CommitRequest request, LoadedCommit commit, TableState state, @Nullable Result previous) {
+    if (commit.record().getEntry().hasUndrop()) {
+      return checkUndrop(request, commit, state);
+    }
     long readVersion = request.getReadVersion();
     long incarnation = CompoundCommits.getReadIncarnation(request);
     Entry entry = commit.record().getEntry();
@@ -243,6 +246,32 @@ public final class HistoryChecker {
                 refusal.isEmpty()
                     ? checkAddedStatistics(commit, state).thenApply(unused -> refusal)
                     : completedFuture(refusal));
+  }
+
+  /** Checks that an undrop yields exactly the last version before the drop. */
+  private CompletableFuture<Optional<Refusal>> checkUndrop(
+      CommitRequest request, LoadedCommit commit, TableState state) {
+    Refusal exists =
+        RecordRules.checkCreate(request.getCreation().getDroppedIncarnation(), state.getHeader());
+    if (exists != null) {
+      return completedFuture(Optional.of(exists));
+    }
+    long version = commit.record().getEntry().getData().getRestoredVersion();
+    requireCondition(
+        version == state.getVersion() - 1,
+        "restoredVersion=%d does not precede the drop in version %d",
+        version,
+        state.getVersion());
+    return refuseIfExpired(
+        version,
+        versions
+            .runAt(
+                version,
+                last -> {
+                  NamingRules.requireSameTable(request, last.header());
+                  return completedFuture(version);
+                })
+            .thenCompose(unused -> checkRestore(commit, state)));
   }
 
   /** A restored or replacing file may omit statistics only if the index has lost them too. */
@@ -428,6 +457,11 @@ public final class HistoryChecker {
                               version);
                           return Optional.empty();
                         }));
+    return refuseIfExpired(version, verified);
+  }
+
+  private static CompletableFuture<Optional<Refusal>> refuseIfExpired(
+      long version, CompletableFuture<Optional<Refusal>> verified) {
     return Futures.recoverFailure(
         verified,
         ServiceException.class,

@@ -47,6 +47,9 @@ final class RecordRules {
                 ? checkAlteringStep(request, commit, state)
                 : checkRecord(commit, state, headSequence);
     if (refusal == null) {
+      refusal = NamingRules.checkRequest(request, state.getHeader());
+    }
+    if (refusal == null) {
       refusal = ErasureRules.checkReadVersion(request, commit, state.getHeader());
     }
     if (refusal == null) {
@@ -144,6 +147,7 @@ final class RecordRules {
           ErasureRules.checkProgress(record.getRecordErasure(), state.getHeader());
       case UPGRADE_FORMAT ->
           FormatRules.checkUpgrade(record.getUpgradeFormat(), state.getHeader().getFormat());
+      case SET_NAMING -> null;
       case KEEP_LEASE, OPEN_TYPED_LEASE, KIND_NOT_SET ->
           throw new IllegalArgumentException(
               "A request cannot have a record of kind=" + record.getKindCase());
@@ -210,7 +214,7 @@ final class RecordRules {
     return refusal != null ? refusal : checkDataChange(commit, creation.getDefinition(), state);
   }
 
-  private static @Nullable Refusal checkCreate(long incarnation, TableHeaderOrBuilder header) {
+  static @Nullable Refusal checkCreate(long incarnation, TableHeaderOrBuilder header) {
     requireCondition(
         incarnation <= header.getIncarnation(), "The table has no incarnation=%d", incarnation);
     return incarnation == header.getIncarnation() && !header.hasDefinition()

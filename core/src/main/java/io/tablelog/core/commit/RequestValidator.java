@@ -55,6 +55,7 @@ final class RequestValidator {
     if (request.hasCreation() || request.hasAlteration()) {
       validateDefinitionChange(request);
     }
+    NamingRules.validateRequest(request);
     validateDuration(request.getHold().getDurationMs());
     if (request.getHold().hasPredicate()) {
       var unused = PredicateCodec.decodePredicate(request.getHold().getPredicate());
@@ -69,7 +70,13 @@ final class RequestValidator {
       case UPGRADE_FORMAT -> validateFormat(record.getUpgradeFormat());
       case KEEP_LEASE, OPEN_TYPED_LEASE, KIND_NOT_SET ->
           requireCondition(false, "The request has no record of a known kind");
-      case MARK_LEASE, CLOSE_LEASE, RETAIN, RECORD_CLEANUP, PUBLISH_BASELINE, RECORD_ERASURE -> {}
+      case SET_NAMING,
+          MARK_LEASE,
+          CLOSE_LEASE,
+          RETAIN,
+          RECORD_CLEANUP,
+          PUBLISH_BASELINE,
+          RECORD_ERASURE -> {}
     }
   }
 
@@ -123,7 +130,8 @@ final class RequestValidator {
     DataChange change = entry.getData();
     requireCondition(
         change.getTransactionLeaseId() != 0
-            && (change.getKind() == DataChange.Kind.WRITE
+            && (entry.hasUndrop()
+                || change.getKind() == DataChange.Kind.WRITE
                 || change.getKind() == DataChange.Kind.IMPORT),
         "Only a write or an import under its own lease can also change the definition");
     if (request.hasCreation()) {

@@ -13,6 +13,7 @@ import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.PrefixedObjectStore;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,11 @@ public final class EnginePool implements TableService {
   public TableEngine getEngine(String table) {
     TableEngine engine = engines.get(table);
     return engine != null ? engine : addEngine(TableNames.validateDirectory(table));
+  }
+
+  /** Returns the engine of {@code directory} if it is in memory. */
+  public Optional<TableEngine> findEngine(String directory) {
+    return Optional.ofNullable(engines.get(directory));
   }
 
   /** Returns the engines in memory, by directory. */

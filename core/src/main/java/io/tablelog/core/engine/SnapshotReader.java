@@ -228,6 +228,9 @@ final class SnapshotReader {
         && header.getDefinitionVersion() != request.getKnownDefinitionVersion()) {
       response.setDefinition(header.getDefinition());
     }
+    if (request.getIncludesUndrop()) {
+      response.setUndrop(TableVersion.describeUndrop(header));
+    }
     return query.isEmpty() ? completedFuture(response) : query.get().addFiles(version, response);
   }
 
@@ -258,6 +261,9 @@ final class SnapshotReader {
         .setLogSequence(state.getSequence())
         .setLogChecksum(state.position().checksum())
         .setCheckpointSequence(state.getHeader().getCheckpoint().getSequence());
+    if (state.getHeader().hasNaming()) {
+      response.setNaming(state.getHeader().getNaming());
+    }
     if (request.getIncludesLeases()) {
       response
           .clearLeases()

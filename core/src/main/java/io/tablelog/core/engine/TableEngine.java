@@ -36,7 +36,6 @@ import io.tablelog.core.state.TableState;
 import io.tablelog.core.state.TableVersion;
 import io.tablelog.core.verify.Verification;
 import io.tablelog.storage.ObjectStore;
-import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -514,7 +513,7 @@ public final class TableEngine implements TableBackend {
     return retainState(isRead, operation)
         .exceptionally(
             failure -> {
-              throw translateFailure(Futures.unwrapFailure(failure));
+              throw ServiceException.translateFailure(Futures.unwrapFailure(failure));
             });
   }
 
@@ -534,19 +533,5 @@ public final class TableEngine implements TableBackend {
   private void reportGrowth() {
     long byteCount = estimateStateBytes();
     resources.stateMemory().recordGrowth(byteCount - reportedByteCount.getAndSet(byteCount));
-  }
-
-  private static ServiceException translateFailure(Throwable failure) {
-    if (failure instanceof ServiceException serviceFailure) {
-      return serviceFailure;
-    }
-    Code code = Code.INTERNAL;
-    if (failure instanceof StorageException storageFailure && storageFailure.isRetryable()) {
-      code = Code.STORAGE_UNAVAILABLE;
-    } else if (failure instanceof IllegalArgumentException) {
-      code = Code.INVALID_REQUEST;
-    }
-    return new ServiceException(
-        code, failure.getMessage() == null ? failure.toString() : failure.getMessage(), failure);
   }
 }

@@ -22,6 +22,8 @@ public enum FormatFeature {
   PARTITION_TRANSFORMS("partition-transforms", Scope.APPENDER),
   PARTITION_EVOLUTION("partition-evolution", Scope.APPENDER),
   MIGRATION("migration", Scope.APPENDER),
+  TABLE_NAMES("table-names", Scope.APPENDER),
+  UNDROP("undrop", Scope.READER),
   BATCH_GROUPS("batch-groups", Scope.READER);
 
   /** What a process cannot do without the feature. Each scope includes the earlier ones. */
@@ -63,6 +65,8 @@ public enum FormatFeature {
               && PartitioningCodec.decodePartitioning(definition).specs().stream()
                   .anyMatch(PartitionSpec::hasTransforms);
       case PARTITION_EVOLUTION -> definition.getPartitionSpecsCount() > 1;
+      case TABLE_NAMES -> entry.hasNaming();
+      case UNDROP -> entry.hasUndrop();
       case BATCH_GROUPS -> entry.getMembersCount() > 0 || entry.hasPredecessor();
     };
   }

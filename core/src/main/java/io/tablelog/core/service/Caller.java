@@ -15,7 +15,8 @@ import java.util.Map;
  * An authenticated identity.
  *
  * @param principal recorded in the history; empty on a server without tokens
- * @param rights by table name, with {@link #ALL_TABLES} for the tables that are not named
+ * @param rights by table name, by {@code NAMESPACE.*} and for {@link #ALL_TABLES}; the most
+ *     specific one applies
  * @param tokens the principals of all tokens, which identify the leases opened in direct mode
  */
 public record Caller(String principal, Map<String, Right> rights, TokenPrincipals tokens) {
@@ -81,9 +82,29 @@ public record Caller(String principal, Map<String, Right> rights, TokenPrincipal
         .build();
   }
 
+  /** Returns the key of {@code rights} that covers the tables and views of {@code namespace}. */
+  public static String getNamespaceKey(String namespace) {
+    return namespace + "." + ALL_TABLES;
+  }
+
+  /** Returns the right on a name, or on all that another key of {@code rights} covers. */
+  public Right getRight(String table) {
+    Right right = rights.get(table);
+    if (right == null && !table.equals(ALL_TABLES)) {
+      right = rights.get(getNamespaceKey(TableNames.getNamespace(table)));
+    }
+    return right != null ? right : rights.getOrDefault(ALL_TABLES, Right.NONE);
+  }
+
+  /** Returns a caller that has, on {@code directory}, this caller's right on {@code name}. */
+  public Caller bindDirectory(String directory, String name) {
+    return directory.equals(name)
+        ? this
+        : new Caller(principal, Map.of(directory, getRight(name)), tokens);
+  }
+
   public boolean hasRight(String table, Right right) {
-    return rights.getOrDefault(table, rights.getOrDefault(ALL_TABLES, Right.NONE)).compareTo(right)
-        >= 0;
+    return getRight(table).compareTo(right) >= 0;
   }
 
   /** Throws a {@link ServiceException} unless the caller has {@code right}. */

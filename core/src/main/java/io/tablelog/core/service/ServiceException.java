@@ -39,6 +39,21 @@ public final class ServiceException extends RuntimeException {
     this.code = code;
   }
 
+  /** Returns {@code failure} with the code that a caller of a service should see. */
+  public static ServiceException translateFailure(Throwable failure) {
+    if (failure instanceof ServiceException serviceFailure) {
+      return serviceFailure;
+    }
+    Code code = Code.INTERNAL;
+    if (failure instanceof StorageException storageFailure && storageFailure.isRetryable()) {
+      code = Code.STORAGE_UNAVAILABLE;
+    } else if (failure instanceof IllegalArgumentException) {
+      code = Code.INVALID_REQUEST;
+    }
+    return new ServiceException(
+        code, failure.getMessage() == null ? failure.toString() : failure.getMessage(), failure);
+  }
+
   public static ServiceException createCancellation() {
     return new ServiceException(Code.CANCELLED, "The request was cancelled");
   }

@@ -3,6 +3,7 @@ package io.tablelog.core.service;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.core.format.TableNaming;
 import java.util.Optional;
 
 /**
@@ -119,6 +120,17 @@ public final class TableNames {
   public static String getInitialName(String directory) {
     int separator = directory.lastIndexOf('.');
     return separator < 0 ? directory : normalizeName(directory.substring(0, separator));
+  }
+
+  /** Returns the naming in effect for {@code directory}, whose log has {@code stored}. */
+  public static TableNaming resolveNaming(String directory, TableNaming stored) {
+    return stored.getDirectory().equals(directory)
+        ? stored
+        : TableNaming.newBuilder()
+            .setDirectory(directory)
+            .setName(getInitialName(directory))
+            .setRenameCount(stored.getRenameCount())
+            .build();
   }
 
   /** Returns {@code DIRECTORY/}, which a catalog accepts instead of the table's current name. */

@@ -132,6 +132,7 @@ public final class StateTransition {
       case RECORD_CLEANUP -> recordCleanup(record.getRecordCleanup());
       case PUBLISH_BASELINE -> publishBaseline(record.getPublishBaseline());
       case RECORD_ERASURE -> recordErasure(record.getRecordErasure());
+      case SET_NAMING -> header.setNaming(record.getSetNaming());
       case UPGRADE_FORMAT -> upgradeFormat(record.getUpgradeFormat());
       // All reader features are known, so only a writer feature can define an unknown kind.
       case KIND_NOT_SET ->

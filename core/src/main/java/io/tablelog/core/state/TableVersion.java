@@ -6,6 +6,7 @@ import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.format.Undrop;
 import io.tablelog.core.index.FileIndex;
 
 /** The definition, totals and files of one committed version. Immutable. */
@@ -25,6 +26,14 @@ public record TableVersion(TableHeader header, FileIndex files) {
     }
     if (entry.hasDrop()) {
       MigrationSources.removeUnadoptedSource(header);
+    }
+    if (entry.hasNaming()) {
+      header.setNaming(entry.getNaming());
+    }
+    if (entry.hasUndrop()) {
+      continueIncarnation(header, entry);
+    } else if (entry.hasCreate()) {
+      header.clearOriginalIncarnation();
     }
     switch (entry.getChangeCase()) {
       case DATA -> {
@@ -58,6 +67,22 @@ public record TableVersion(TableHeader header, FileIndex files) {
       case CHANGE_NOT_SET ->
           throw new IllegalArgumentException(
               "version=" + version + " has an unknown kind of change");
+    }
+  }
+
+  /** Returns what a drop clears in {@code last}, apart from the definition and the files. */
+  public static Undrop describeUndrop(TableHeader last) {
+    return Undrop.newBuilder().addAllImportLocations(last.getImportLocationsList()).build();
+  }
+
+  private static void continueIncarnation(TableHeader.Builder header, Entry create) {
+    BatchScopes.extendScope(header, create.getVersion());
+    header.addAllImportLocations(create.getUndrop().getImportLocationsList());
+    if (header.getOriginalIncarnation() == 0) {
+      header.setOriginalIncarnation(header.getIncarnation());
+    }
+    if (header.hasNaming()) {
+      header.getNamingBuilder().clearIsReleased();
     }
   }
 

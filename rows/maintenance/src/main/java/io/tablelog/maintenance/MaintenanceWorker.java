@@ -135,7 +135,7 @@ public final class MaintenanceWorker implements AutoCloseable {
    * That destroys any table that another catalog has registered from them.
    */
   public void deleteStandaloneExports(String name) {
-    new StandaloneExports(catalog.getObjectStore()).deleteExports(name);
+    new StandaloneExports(catalog.getObjectStore()).deleteExports(catalog.resolveDirectory(name));
   }
 
   /** Maintains the tables in the background until {@link #close}. Failed work is repeated. */
@@ -233,8 +233,8 @@ public final class MaintenanceWorker implements AutoCloseable {
         .map(List::of)
         .orElseGet(
             () ->
-                Transfers.awaitResult(catalog.getObjectStore().listDirectories("")).stream()
-                    .filter(TableNames::isValid)
+                Transfers.awaitResult(catalog.getAsync().listTableDirectories()).stream()
+                    .map(TableNames::referToDirectory)
                     .toList());
   }
 

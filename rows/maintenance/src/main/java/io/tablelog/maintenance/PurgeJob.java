@@ -18,6 +18,7 @@ import io.tablelog.core.cleanup.ErasureBacklog;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.service.TableNames;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionResult;
@@ -59,7 +60,8 @@ final class PurgeJob {
   private static final int MAX_REWRITE_ATTEMPT_COUNT = 4;
 
   private final Catalog catalog;
-  private final String name;
+  private final String directory;
+  private final String reference;
   private final CleanupOptions options;
   private final FileStores fileStores;
   private final GroupCopier copier;
@@ -84,7 +86,8 @@ final class PurgeJob {
       GroupCopier copier) {
     checkArgument(!options.dryRun(), "A purge cannot be a dry run");
     this.catalog = catalog;
-    this.name = name;
+    this.directory = catalog.resolveDirectory(name);
+    this.reference = TableNames.referToDirectory(directory);
     this.options = options.withFullSweep(true).withErasesNow(true);
     this.fileStores = fileStores;
     this.copier = copier;
@@ -175,7 +178,7 @@ final class PurgeJob {
                         .findOldestDrop(file)
                         .handle((drop, failure) -> failure != null || drop.isPresent()),
             lastValues);
-    lastValues = catalog.findDeletedValues(name, options, query);
+    lastValues = catalog.findDeletedValues(reference, options, query);
     return lastValues;
   }
 
@@ -252,7 +255,7 @@ final class PurgeJob {
    */
   private <T> Optional<T> applyToTable(Function<Table, T> function) {
     try {
-      return Optional.of(function.apply(catalog.loadTable(name)));
+      return Optional.of(function.apply(catalog.loadTable(reference)));
     } catch (TableNotFoundException | TableDroppedException dropped) {
       return Optional.empty();
     }
@@ -277,7 +280,7 @@ final class PurgeJob {
   }
 
   private void runCleanup() {
-    deletedObjectCount += catalog.cleanupTable(name, options).countDeletedObjects();
+    deletedObjectCount += catalog.cleanupTable(reference, options).countDeletedObjects();
   }
 
   private boolean hasDelay(ErasureDelay.Cause cause) {
@@ -285,13 +288,13 @@ final class PurgeJob {
   }
 
   private ErasureBacklog readBacklog() {
-    return catalog.getErasureBacklog(name, options, startTime);
+    return catalog.getErasureBacklog(reference, options, startTime);
   }
 
   private PurgeResult createResult(
       DeletedValues values, boolean isErased, @Nullable Instant retainedUntil) {
     Optional<ErasureDelay> standaloneExport =
-        new StandaloneExports(catalog.getObjectStore()).findDelay(name);
+        new StandaloneExports(catalog.getObjectStore()).findDelay(directory);
     return new PurgeResult(
         isErased && standaloneExport.isEmpty(),
         version,
@@ -301,7 +304,7 @@ final class PurgeJob {
         retainedUntil,
         Streams.concat(
                 readBacklog().delays().stream(),
-                catalog.describeImportedFiles(name, values).stream(),
+                catalog.describeImportedFiles(reference, values).stream(),
                 standaloneExport.stream())
             .toList());
   }

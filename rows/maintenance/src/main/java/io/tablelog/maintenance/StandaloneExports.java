@@ -1,7 +1,5 @@
 package io.tablelog.maintenance;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.state.ExportKeys;
@@ -16,8 +14,8 @@ import java.util.Optional;
  * objects as one that another catalog has registered, so only an explicit request deletes one.
  */
 record StandaloneExports(ObjectStore store) {
-  Optional<ErasureDelay> findDelay(String tableName) {
-    if (listFirstKeys(tableName).isEmpty()) {
+  Optional<ErasureDelay> findDelay(String directory) {
+    if (listFirstKeys(directory).isEmpty()) {
       return Optional.empty();
     }
     return Optional.of(
@@ -25,25 +23,24 @@ record StandaloneExports(ObjectStore store) {
             ErasureDelay.Cause.STANDALONE_EXPORT,
             0,
             "The standalone Iceberg export in %s may hold values of the deleted rows; unless another catalog uses it, purge with --delete-standalone-export"
-                .formatted(store.getLocation(getPrefix(tableName)))));
+                .formatted(store.getLocation(getPrefix(directory)))));
   }
 
-  void deleteExports(String tableName) {
-    for (List<String> keys = listFirstKeys(tableName);
+  void deleteExports(String directory) {
+    for (List<String> keys = listFirstKeys(directory);
         !keys.isEmpty();
-        keys = listFirstKeys(tableName)) {
+        keys = listFirstKeys(directory)) {
       Transfers.awaitResult(store.deleteObjects(keys));
     }
   }
 
-  private List<String> listFirstKeys(String tableName) {
-    return Transfers.awaitResult(store.listObjects(getPrefix(tableName), "")).objects().stream()
+  private List<String> listFirstKeys(String directory) {
+    return Transfers.awaitResult(store.listObjects(getPrefix(directory), "")).objects().stream()
         .map(ObjectInfo::key)
         .toList();
   }
 
-  private static String getPrefix(String tableName) {
-    checkArgument(TableNames.isValid(tableName), "'%s' is not a table name", tableName);
-    return tableName + "/" + ExportKeys.STANDALONE_PREFIX;
+  private static String getPrefix(String directory) {
+    return TableNames.validateDirectory(directory) + "/" + ExportKeys.STANDALONE_PREFIX;
   }
 }

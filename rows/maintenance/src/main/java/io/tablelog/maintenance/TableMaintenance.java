@@ -7,6 +7,7 @@ import io.tablelog.client.TableDroppedException;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.schema.TableProperties;
+import io.tablelog.core.service.TableNames;
 import io.tablelog.jobs.compaction.CompactionBacklog;
 import io.tablelog.jobs.compaction.CompactionResult;
 import io.tablelog.jobs.compaction.CompactionScope;
@@ -51,7 +52,7 @@ final class TableMaintenance {
   }
 
   String getName() {
-    return name;
+    return TableNames.parseDirectoryReference(name).orElse(name);
   }
 
   /** Returns how long ago this worker last saw a new version. */
@@ -108,7 +109,7 @@ final class TableMaintenance {
 
   private MaintenanceStatus createStatus(CompactionBacklog current) {
     return new MaintenanceStatus(
-        name,
+        getName(),
         removedFileCount.get(),
         addedFileCount.get(),
         addedByteCount.get(),

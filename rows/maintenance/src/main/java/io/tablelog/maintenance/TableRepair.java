@@ -28,7 +28,6 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.HedgingObjectStore;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
-import io.tablelog.core.service.TableNames;
 import io.tablelog.core.state.TableState;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
@@ -57,10 +56,10 @@ public final class TableRepair {
   private Map<String, String> environment = System.getenv();
   private ZoneId importTimeZone = ZoneOffset.UTC;
 
-  /** Prepares the repair of the table {@code name}, which may have been dropped. Does no I/O. */
-  public TableRepair(Catalog catalog, String name) {
+  /** Prepares the repair of the table {@code tableName}, which may have been dropped. */
+  public TableRepair(Catalog catalog, String tableName) {
     this.warehouse = catalog.getObjectStore();
-    this.name = TableNames.validateName(name);
+    this.name = catalog.resolveDirectory(tableName);
     this.store =
         new PrefixedObjectStore(HedgingObjectStore.createUnordered(warehouse, scheduler), name);
     this.log = new LogReader(name, store, new LogCache(CACHE_BYTE_COUNT));

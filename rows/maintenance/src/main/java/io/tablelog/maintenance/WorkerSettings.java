@@ -40,7 +40,7 @@ public record WorkerSettings(
           System.getenv());
 
   public WorkerSettings {
-    tableName.ifPresent(TableNames::validateName);
+    tableName = tableName.map(TableNames::normalizeName);
     checkArgument(
         interval.toMillis() > 0 && interval.compareTo(Duration.ofHours(1)) <= 0,
         "interval=%s is not between 1 ms and 1 hour",

@@ -36,7 +36,7 @@ final class SharedSequencers {
 
   private static Sequencer getSequencer(Table table, Map<String, String> environment) {
     return SEQUENCERS.computeIfAbsent(
-        new TableKey(table.getCatalog(), table.getName(), table.getAsync().getIncarnation()),
+        new TableKey(table.getCatalog(), table.getDirectory(), table.getAsync().getIncarnation()),
         key -> {
           FileStores fileStores = new FileStores(environment);
           KeyIndex index = new KeyIndex(table, fileStores, IndexMemory.SHARED);

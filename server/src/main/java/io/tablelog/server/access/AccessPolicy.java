@@ -11,10 +11,12 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import io.tablelog.core.message.TokenPrincipals;
 import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.Right;
+import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.state.LeaseHolders;
 import java.io.IOException;
@@ -78,16 +80,48 @@ public final class AccessPolicy {
           SHA_256.matcher(grant.tokenSha256()).matches(),
           "token_sha256 of principal %s is not 64 lowercase hexadecimal digits",
           grant.principal());
-      grant.rights().keySet().stream()
-          .filter(table -> !table.equals(Caller.ALL_TABLES))
-          .forEach(TableNames::validateName);
-      Caller caller = new Caller(grant.principal(), grant.rights(), nextTokens);
+      Map<String, Right> rights = new HashMap<>();
+      grant
+          .rights()
+          .forEach(
+              (key, right) ->
+                  checkArgument(
+                      rights.put(normalizeKey(key), right) == null,
+                      "Principal %s has two rights on table %s",
+                      grant.principal(),
+                      key));
+      Caller caller = new Caller(grant.principal(), rights, nextTokens);
       checkArgument(
           callers.put(grant.tokenSha256(), caller) == null,
           "The token of principal %s is listed twice",
           grant.principal());
     }
     return new AccessPolicy(callers, nextTokens);
+  }
+
+  private static String normalizeKey(String key) {
+    if (!TableNames.getSimpleName(key).equals(Caller.ALL_TABLES)) {
+      return TableNames.normalizeName(key);
+    }
+    TableNames.validateNamespace(TableNames.getNamespace(key));
+    return key;
+  }
+
+  /** Throws a {@link ServiceException} if any token has more rights on {@code newName}. */
+  public void checkRename(String name, String newName) {
+    for (Caller caller : callersByHash == null ? List.<Caller>of() : callersByHash.values()) {
+      if (!caller.hasRight(name, caller.getRight(newName))) {
+        throw new ServiceException(
+            ServiceException.Code.PERMISSION_DENIED,
+            "Renaming %s to %s would give principal %s the %s right on it; grant that right on %s first"
+                .formatted(
+                    name,
+                    newName,
+                    caller.principal(),
+                    Ascii.toLowerCase(caller.getRight(newName).name()),
+                    name));
+      }
+    }
   }
 
   /** Reads a JSON array of {@link Grant}s, or throws {@link IllegalArgumentException}. */

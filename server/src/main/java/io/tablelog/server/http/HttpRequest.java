@@ -2,6 +2,7 @@ package io.tablelog.server.http;
 
 import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.RequestContext;
+import java.util.HashMap;
 import java.util.Map;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.util.Fields;
@@ -21,4 +22,11 @@ public record HttpRequest(
     HttpFields headers,
     byte[] body,
     Caller caller,
-    RequestContext context) {}
+    RequestContext context) {
+  public HttpRequest withPathParameter(String name, String value) {
+    Map<String, String> parameters = new HashMap<>(pathParameters);
+    parameters.put(name, value);
+    return new HttpRequest(
+        method, path, parameters, queryParameters, headers, body, caller, context);
+  }
+}

@@ -1,7 +1,6 @@
 package io.tablelog.server.iceberg;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static io.tablelog.iceberg.metadata.CatalogNames.NAMESPACE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Strings;
@@ -9,9 +8,8 @@ import com.google.common.collect.ImmutableTable;
 import com.google.common.primitives.Longs;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.runtime.Futures;
-import io.tablelog.core.service.Caller;
+import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.Right;
-import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.unit.Units;
 import io.tablelog.iceberg.IcebergCatalog;
@@ -28,17 +26,18 @@ import io.tablelog.server.request.RequestGate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.exceptions.NamespaceNotEmptyException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchPlanIdException;
 import org.apache.iceberg.exceptions.NoSuchPlanTaskException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.exceptions.NoSuchWarehouseException;
 
-/** Routes the requests of the Iceberg REST protocol. All tables are in the namespace "default". */
+/** Routes the requests of the Iceberg REST protocol. */
 public final class IcebergEndpoint {
   /** The path of the catalog's URI. */
   public static final String PATH = "/iceberg";
@@ -57,13 +56,13 @@ public final class IcebergEndpoint {
           "HEAD " + TABLE_TEMPLATE,
           "POST " + TABLE_TEMPLATE + "/plan",
           "POST " + TABLE_TEMPLATE + "/tasks",
-          // Listed so that a client's write gets this catalog's explanation.
           "POST /v1/{prefix}/namespaces",
           "DELETE /v1/{prefix}/namespaces/{namespace}",
+          "POST /v1/{prefix}/tables/rename",
+          // Listed so that a client's write gets this catalog's explanation.
           "POST /v1/{prefix}/namespaces/{namespace}/properties",
           "POST /v1/{prefix}/namespaces/{namespace}/register",
           "POST /v1/{prefix}/namespaces/{namespace}/tables",
-          "POST /v1/{prefix}/tables/rename",
           "POST " + TABLE_TEMPLATE,
           "DELETE " + TABLE_TEMPLATE);
 
@@ -76,8 +75,7 @@ public final class IcebergEndpoint {
       Set.of("warehouse", "parent", "snapshots", "pageToken", "pageSize", "referenced-by");
 
   private static final String MAX_STALENESS_HEADER = "X-Tablelog-Max-Staleness";
-  private static final int LISTING_CONCURRENCY = 32;
-  private static final HttpResponse NO_CONTENT = HttpResponse.ofText(204, "");
+
   private static final HttpResponse NOT_FOUND =
       HttpResponse.ofError(404, "NotFoundException", "The catalog has no such resource");
   private static final Map<Class<?>, Integer> STATUSES_BY_EXCEPTION =
@@ -93,37 +91,56 @@ public final class IcebergEndpoint {
           NoSuchPlanTaskException.class,
           404,
           AlreadyExistsException.class,
-          409);
+          409,
+          NamespaceNotEmptyException.class,
+          409,
+          CommitFailedException.class,
+          409,
+          RenamedTableException.class,
+          410);
 
   private final IcebergCatalog catalog;
   private final int icebergFormat;
   private final EnginePool pool;
   private final RequestGate gate;
   private final ScanPlanner planner;
+  private final IcebergNames names;
   private final WriteRefusals writes;
 
   public IcebergEndpoint(
-      IcebergCatalog catalog, int icebergFormat, EnginePool pool, RequestGate gate) {
+      IcebergCatalog catalog,
+      int icebergFormat,
+      EnginePool pool,
+      RequestGate gate,
+      Scheduler scheduler) {
     this.catalog = catalog;
     this.icebergFormat = icebergFormat;
     this.pool = pool;
     this.gate = gate;
     this.planner = catalog.createPlanner(icebergFormat);
-    this.writes = new WriteRefusals(this::isReadable);
+    this.names = new IcebergNames(pool, gate, scheduler);
+    this.writes = new WriteRefusals(names);
   }
 
   /** Serves the catalog under {@code path} on {@code listener}. */
   public void addRoutes(HttpListener listener, String path) {
     String namespace = "/v1/namespaces/{namespace}";
     String table = namespace + "/tables/{table}";
-    HttpEndpoint acknowledgeRequest = request -> completedFuture(NO_CONTENT);
+    HttpEndpoint acknowledgeRequest = request -> completedFuture(IcebergNames.NO_CONTENT);
     ImmutableTable.<String, String, HttpEndpoint>builder()
         .put("GET", "/v1/config", IcebergEndpoint::getConfiguration)
         .put("HEAD", "/v1/config", IcebergEndpoint::getConfiguration)
-        .put("GET", "/v1/namespaces", IcebergEndpoint::listNamespaces)
-        .put("GET", namespace, IcebergEndpoint::describeNamespace)
+        .put(
+            "GET",
+            "/v1/namespaces",
+            request -> names.listNamespaces(!getParameter(request, "parent").isEmpty()))
+        .put(
+            "GET",
+            namespace,
+            request ->
+                completedFuture(IcebergNames.describeNamespace(IcebergNames.getNamespace(request))))
         .put("HEAD", namespace, acknowledgeRequest)
-        .put("GET", namespace + "/tables", this::listTables)
+        .put("GET", namespace + "/tables", names::listTables)
         .put("GET", table, this::loadTable)
         .put("HEAD", table, this::checkTable)
         .put("POST", table + "/plan", this::planScan)
@@ -137,8 +154,9 @@ public final class IcebergEndpoint {
         .put("POST", namespace + "/tables", writes::refuseTableCreation)
         .put("POST", namespace + "/register", writes::refuseTableCreation)
         .put("POST", namespace + "/properties", IcebergEndpoint::refuseRequest)
-        .put("POST", "/v1/namespaces", WriteRefusals::refuseNamespaceCreation)
-        .put("POST", "/v1/tables/rename", writes::refuseRename)
+        .put("POST", "/v1/namespaces", names::createNamespace)
+        .put("DELETE", namespace, names::dropNamespace)
+        .put("POST", "/v1/tables/rename", names::renameTable)
         .buildOrThrow()
         .columnMap()
         .forEach(
@@ -178,15 +196,26 @@ public final class IcebergEndpoint {
     String name = request.pathParameters().get("table");
     String namespace =
         request.pathParameters().getOrDefault("namespace", getParameter(request, "parent"));
-    if (name != null) {
-      // A client looks for a metadata table, such as default.T.files, only after a missing table.
-      CatalogNames.requireTable(
-          namespace, name, namespace.equals(NAMESPACE) && TableNames.isValid(getTable(request)));
-      gate.checkAdmission(request.caller(), getTable(request), Right.READ);
-    } else if (!namespace.isEmpty()) {
-      CatalogNames.requireNamespace(namespace);
+    if (name == null) {
+      return namespace.isEmpty()
+          ? endpoint.handleRequest(request)
+          : names
+              .requireNamespace(namespace)
+              .thenCompose(unused -> endpoint.handleRequest(request));
     }
-    return endpoint.handleRequest(request);
+    // A client looks for a metadata table, such as default.T.files, only after a missing table.
+    CatalogNames.requireTable(namespace, name, TableNames.isNamespace(namespace));
+    String tableName = IcebergNames.requireName(namespace, getTable(request));
+    request.caller().checkRight(tableName, Right.READ);
+    return names.serveTable(
+        tableName,
+        /* reportsRename= */ !request.method().equals("HEAD"),
+        directory -> {
+          gate.checkAdmission(request.caller(), directory, Right.READ);
+          return endpoint.handleRequest(
+              request.withPathParameter(
+                  "table", directory + name.substring(getTable(request).length())));
+        });
   }
 
   private void checkParameters(HttpRequest request) {
@@ -218,6 +247,7 @@ public final class IcebergEndpoint {
     return TableReference.parseName(request.pathParameters().getOrDefault("table", ""));
   }
 
+  /** Returns the simple name, or the directory once the request has reached its endpoint. */
   private static String getTable(HttpRequest request) {
     return getReference(request).table();
   }
@@ -251,22 +281,10 @@ public final class IcebergEndpoint {
             200, Map.of("defaults", Map.of(), "overrides", OVERRIDES, "endpoints", ENDPOINTS)));
   }
 
-  private static CompletableFuture<HttpResponse> listNamespaces(HttpRequest request) {
-    boolean hasParent = !getParameter(request, "parent").isEmpty();
-    return completedFuture(
-        HttpResponse.ofJson(
-            200, Map.of("namespaces", hasParent ? List.of() : List.of(List.of(NAMESPACE)))));
-  }
-
-  private static CompletableFuture<HttpResponse> describeNamespace(HttpRequest request) {
-    return completedFuture(
-        HttpResponse.ofJson(200, Map.of("namespace", List.of(NAMESPACE), "properties", Map.of())));
-  }
-
   private CompletableFuture<HttpResponse> checkTable(HttpRequest request) {
     return catalog
         .checkTable(getReference(request), icebergFormat, request.context())
-        .thenApply(unused -> NO_CONTENT);
+        .thenApply(unused -> IcebergNames.NO_CONTENT);
   }
 
   /**
@@ -276,7 +294,7 @@ public final class IcebergEndpoint {
   private static CompletableFuture<HttpResponse> accessPlan(HttpRequest request) {
     String planId = request.pathParameters().getOrDefault("plan", "");
     if (request.method().equals("DELETE") && Longs.tryParse(planId) != null) {
-      return completedFuture(NO_CONTENT);
+      return completedFuture(IcebergNames.NO_CONTENT);
     }
     throw new NoSuchPlanIdException("No pending plan has plan-id=%s", planId);
   }
@@ -301,47 +319,6 @@ public final class IcebergEndpoint {
     return catalog
         .exportTable(table, icebergFormat, acceptsAllFiles(request))
         .thenApply(response -> wrapJson(response.json()));
-  }
-
-  private CompletableFuture<HttpResponse> listTables(HttpRequest request) {
-    return pool.getStore()
-        .listDirectories("")
-        .thenCompose(
-            names ->
-                Futures.mapConcurrently(
-                    names, LISTING_CONCURRENCY, name -> findIdentifier(name, request.caller())))
-        .thenApply(
-            identifiers ->
-                HttpResponse.ofJson(
-                    200,
-                    Map.of(
-                        "identifiers", identifiers.stream().flatMap(Optional::stream).toList())));
-  }
-
-  private CompletableFuture<Optional<Map<String, Object>>> findIdentifier(
-      String name, Caller caller) {
-    Map<String, Object> identifier = Map.of("namespace", List.of(NAMESPACE), "name", name);
-    // A damaged table is listed, and only its own requests fail.
-    return Futures.recoverFailure(
-            isReadable(name, caller),
-            ServiceException.class,
-            failure ->
-                failure.getCode() == ServiceException.Code.INTERNAL
-                    ? completedFuture(true)
-                    : CompletableFuture.failedFuture(failure))
-        .thenApply(exists -> exists ? Optional.of(identifier) : Optional.empty());
-  }
-
-  private CompletableFuture<Boolean> isReadable(String name, Caller caller) {
-    return TableNames.isValid(name) && caller.hasRight(name, Right.READ)
-        ? hasTable(name)
-        : completedFuture(false);
-  }
-
-  private CompletableFuture<Boolean> hasTable(String table) {
-    return pool.getEngine(table)
-        .confirmHead()
-        .thenApply(state -> state.getHeader().hasDefinition());
   }
 
   private static CompletableFuture<HttpResponse> refuseRequest(HttpRequest request) {

@@ -183,7 +183,7 @@ public final class CleanupScheduler implements AutoCloseable {
       int rank = ServerRanking.rankServers(name, members).indexOf(address);
       long tableHour = hour + name.hashCode() - rank;
       if (Math.floorMod(tableHour, HOURS_PER_DAY) < hour - previousHour
-          && TableNames.isValid(name)) {
+          && TableNames.isDirectory(name)) {
         TrackedTable table =
             tables.computeIfAbsent(name, unused -> new TrackedTable(scheduler.getNanoTime()));
         table.requested = true;

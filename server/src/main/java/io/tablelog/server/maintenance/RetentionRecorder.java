@@ -82,7 +82,8 @@ final class RetentionRecorder implements AutoCloseable {
                     Futures.mapConcurrently(
                         names.stream()
                             .filter(
-                                name -> TableNames.isValid(name) && !finishedNames.contains(name))
+                                name ->
+                                    TableNames.isDirectory(name) && !finishedNames.contains(name))
                             .toList(),
                         CONCURRENCY,
                         this::tryRecordInTable))

@@ -2,6 +2,7 @@ package io.tablelog.server.request;
 
 import com.google.common.util.concurrent.RateLimiter;
 import io.tablelog.core.admission.AdmissionControl;
+import io.tablelog.core.engine.TableAccess;
 import io.tablelog.core.message.ChangesRequest;
 import io.tablelog.core.message.ChangesResponse;
 import io.tablelog.core.message.CommitRequest;
@@ -40,6 +41,7 @@ public final class RequestGate {
   private static final Duration RATE_TOLERANCE = Duration.ofSeconds(1);
 
   private final TableService engines;
+  private final TableAccess access;
   private final Consumer<String> planListener;
   private final ServerLimits limits;
   private final ServerMetrics metrics;
@@ -55,12 +57,14 @@ public final class RequestGate {
   /** Creates a gate. {@code planListener} gets the table of each plan that succeeds. */
   public RequestGate(
       TableService engines,
+      TableAccess access,
       Consumer<String> planListener,
       Readiness readiness,
       ServerLimits limits,
       ServerMetrics metrics,
       Scheduler scheduler) {
-    this.engines = engines;
+    this.engines = new MeasuredService(engines);
+    this.access = access;
     this.planListener = planListener;
     this.limits = limits;
     this.metrics = metrics;
@@ -91,20 +95,33 @@ public final class RequestGate {
     return admission;
   }
 
-  /** Throws a {@link ServiceException} unless {@code caller} may send a request now. */
-  public void checkAdmission(Caller caller, String table, Right right) {
-    checkAccess(caller, table, right);
+  /**
+   * Yields {@code caller} {@linkplain Caller#bindDirectory bound} to {@code directory}, or fails
+   * with a {@link ServiceException} unless it may send a request now.
+   */
+  public CompletableFuture<Caller> authorizeCaller(Caller caller, String directory, Right right) {
+    return Futures.callOperation(
+        () -> {
+          checkDirectory(directory);
+          checkRate(caller);
+          return access.authorizeCaller(caller, directory, right);
+        });
+  }
+
+  /** Like {@link #authorizeCaller} without I/O, so it may miss a rename. */
+  public void checkAdmission(Caller caller, String directory, Right right) {
+    checkDirectory(directory);
+    caller.checkRight(access.getKnownName(directory), right);
     checkRate(caller);
   }
 
-  private void checkAccess(Caller caller, String table, Right right) {
+  private void checkDirectory(String table) {
     readiness.checkReady();
     try {
       TableNames.validateDirectory(table);
     } catch (IllegalArgumentException invalid) {
       throw new ServiceException(Code.INVALID_REQUEST, String.valueOf(invalid.getMessage()));
     }
-    caller.checkRight(table, right);
   }
 
   /** Returns the service as {@code caller} may use it. */
@@ -154,6 +171,29 @@ public final class RequestGate {
     return failure;
   }
 
+  /** Records the commits, which by now name their principal. */
+  private final class MeasuredService implements TableService {
+    private final TableService service;
+
+    MeasuredService(TableService service) {
+      this.service = service;
+    }
+
+    @Override
+    public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
+      long startNanos = scheduler.getNanoTime();
+      CompletableFuture<R> result = service.sendRequest(request, context);
+      return request.message() instanceof CommitRequest commit
+          ? result.thenApply(
+              response -> {
+                metrics.recordCommit(
+                    commit, (CommitResponse) response, scheduler.getNanoTime() - startNanos);
+                return response;
+              })
+          : result;
+    }
+  }
+
   private final class GuardedService implements TableBackend {
     private final Caller caller;
 
@@ -164,14 +204,7 @@ public final class RequestGate {
     @Override
     public CompletableFuture<CommitResponse> submitCommit(
         CommitRequest request, RequestContext context) {
-      long startNanos = scheduler.getNanoTime();
-      CommitRequest authorized = caller.authorizeRequest(request);
-      return serveRequest(new TableRequest.Commit(authorized), context)
-          .thenApply(
-              response -> {
-                metrics.recordCommit(authorized, response, scheduler.getNanoTime() - startNanos);
-                return response;
-              });
+      return serveRequest(new TableRequest.Commit(request), context);
     }
 
     @Override
@@ -186,7 +219,8 @@ public final class RequestGate {
       return serveRequest(new TableRequest.SnapshotRead(request, false), context)
           .thenApply(
               response -> {
-                if (!request.hasPredicate()) {
+                if (!request.hasPredicate()
+                    || request.getTable().equals(TableNames.CATALOG_DIRECTORY)) {
                   return response.toBuilder().setCallerRights(caller.toProto()).build();
                 }
                 planListener.accept(request.getTable());
@@ -204,11 +238,15 @@ public final class RequestGate {
       long startNanos = scheduler.getNanoTime();
       return Futures.callOperation(
               () -> {
-                checkAccess(caller, request.getTable(), request.getRequiredRight());
+                if (request.getTable().equals(TableNames.CATALOG_DIRECTORY)) {
+                  readiness.checkReady();
+                } else {
+                  checkDirectory(request.getTable());
+                }
                 if (request.getRequestClass() != RequestClass.RENEWAL) {
                   checkRate(caller);
                 }
-                return engines.sendRequest(request, context);
+                return access.sendRequest(caller, engines, request, context);
               })
           .handle(
               (response, failure) -> {

@@ -53,7 +53,8 @@ public final class BatchForwarder {
   /** The future fails with a {@link ServiceException} only if no sequencer has taken the batch. */
   public CompletableFuture<BatchResponse> submitBatch(Caller caller, BatchRequest request) {
     long startNanos = scheduler.getNanoTime();
-    return Futures.callOperation(() -> routeBatch(authorizeBatch(caller, request)))
+    return gate.authorizeCaller(caller, request.getTable(), Right.WRITE)
+        .thenCompose(bound -> routeBatch(authorizeBatch(bound, request)))
         .whenComplete(
             (response, failure) -> {
               if (failure != null) {
@@ -69,7 +70,7 @@ public final class BatchForwarder {
   }
 
   private BatchRequest authorizeBatch(Caller caller, BatchRequest request) {
-    gate.checkAdmission(caller, request.getTable(), Right.WRITE);
+
     if (Long.compareUnsigned(request.getValueByteCount(), Wire.MAX_BATCH_VALUE_BYTE_COUNT) > 0) {
       throw new ServiceException(
           ServiceException.Code.INVALID_REQUEST,

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
 import io.tablelog.core.engine.EnginePool;
+import io.tablelog.core.engine.TableAccess;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.TableHeader;
@@ -146,7 +147,8 @@ public final class StatusEndpoint implements HttpEndpoint {
           new HttpResponse(
               200,
               metrics.getContentType(),
-              metrics.formatMetrics(table -> caller.hasRight(table, Right.READ)));
+              metrics.formatMetrics(
+                  table -> caller.hasRight(new TableAccess(pool).getKnownName(table), Right.READ)));
       default -> HttpResponse.ofError(404, "NotFoundException", "No such path");
     };
   }
@@ -166,7 +168,9 @@ public final class StatusEndpoint implements HttpEndpoint {
         pool.listEngines().stream()
             .filter(
                 engine ->
-                    engine.findState().isPresent() && caller.hasRight(engine.getName(), Right.READ))
+                    engine.findState().isPresent()
+                        && caller.hasRight(
+                            new TableAccess(pool).getKnownName(engine.getName()), Right.READ))
             .sorted(Comparator.comparing(TableEngine::getName))
             .map(engine -> confirmTable(engine, cleanupLags.get(engine.getName())))
             .toList();

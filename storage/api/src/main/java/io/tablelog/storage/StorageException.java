@@ -29,6 +29,11 @@ public class StorageException extends RuntimeException {
     return reason;
   }
 
+  /** Returns whether the credentials are valid, but their policy does not allow the request. */
+  public boolean isAccessDenied() {
+    return reason.equals("HTTP 403 AccessDenied");
+  }
+
   /** Returns whether the error is transient, so that the same request may succeed later. */
   public boolean isRetryable() {
     return retryable;

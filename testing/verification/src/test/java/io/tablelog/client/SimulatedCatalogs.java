@@ -9,6 +9,7 @@ import io.tablelog.core.routing.ServerRouter;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Gives the simulation the members of {@link AsyncCatalog} that take engine types. */
@@ -35,5 +36,13 @@ public final class SimulatedCatalogs {
   public static CompletableFuture<CleanupResult> cleanupTable(
       AsyncCatalog catalog, TableEngine engine, CleanupOptions options) {
     return catalog.cleanupTable(engine, options, AdoptedFiles.INACCESSIBLE);
+  }
+
+  public static CompletableFuture<Boolean> createView(AsyncCatalog catalog, String name) {
+    return catalog.getViews().createView(new View(name, "duckdb", "SELECT 1", Map.of()));
+  }
+
+  public static CompletableFuture<Boolean> dropView(AsyncCatalog catalog, String name) {
+    return catalog.getViews().dropView(name);
   }
 }

@@ -1,6 +1,7 @@
 package io.tablelog.spark.extension;
 
 import io.tablelog.spark.convert.Seqs;
+import io.tablelog.spark.session.Identifiers;
 import io.tablelog.spark.session.VersionedTable;
 import io.tablelog.spark.session.WarehouseCatalog;
 import io.tablelog.spark.write.WriteStatements;
@@ -125,7 +126,8 @@ final class ResolveWriteTargets extends Rule<LogicalPlan> {
     var table = (VersionedTable) relation.table();
     return !table.getTableVersion().timeTravel()
             && relation.catalog().get() instanceof WarehouseCatalog catalog
-        ? table.pinVersion(catalog.getWarehouse().loadHead(relation.identifier().get().name()))
+        ? table.pinVersion(
+            catalog.getWarehouse().loadHead(Identifiers.toName(relation.identifier().get())))
         : relation.table();
   }
 }

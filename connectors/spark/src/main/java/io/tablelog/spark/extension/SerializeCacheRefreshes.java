@@ -1,5 +1,6 @@
 package io.tablelog.spark.extension;
 
+import io.tablelog.core.service.TableNames;
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.CachedTables;
 import io.tablelog.spark.session.VersionedTable;
@@ -39,7 +40,10 @@ final class SerializeCacheRefreshes extends SparkStrategy {
           Stream.of(
               new DriverActionExec(
                   cache.nodeName(),
-                  () -> cacheTable(cache, table.getTableVersion().table().getName()))));
+                  () ->
+                      cacheTable(
+                          cache,
+                          TableNames.getSimpleName(table.getTableVersion().table().getName())))));
     }
     TableName tableName = findRefreshedTable(plan).orElse(null);
     if (tableName == null) {

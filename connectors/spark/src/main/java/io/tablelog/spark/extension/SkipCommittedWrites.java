@@ -2,6 +2,7 @@ package io.tablelog.spark.extension;
 
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.CachedTables;
+import io.tablelog.spark.session.Identifiers;
 import io.tablelog.spark.session.WarehouseCatalog;
 import io.tablelog.spark.write.CreationWrite;
 import io.tablelog.spark.write.RetryableWrite;
@@ -60,7 +61,7 @@ final class SkipCommittedWrites extends SparkStrategy {
       // Spark would fail before it builds the write.
       return CreationWrite.planRerun(
           catalog.getWarehouse(),
-          name.identifier().name(),
+          Identifiers.toName(name.identifier()),
           CollectionConverters.asJava(create.writeOptions()),
           "append");
     }

@@ -9,6 +9,7 @@ import com.google.common.collect.ObjectArrays;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.service.TableNames;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.compaction.CompactionOptions;
@@ -58,6 +59,11 @@ public final class Procedures {
               "Changes the partitioning of new files, and rewrites none.",
               new ProcedureParameter[] {requireText("table"), requireText("partition_by")},
               Procedures::setPartitioning),
+          new SqlProcedure(
+              "undrop",
+              "Brings back a dropped table within its retention period.",
+              new ProcedureParameter[] {requireText("table")},
+              Procedures::undropTable),
           new SqlProcedure(
               "current_version",
               "Returns the version of the table's head.",
@@ -138,6 +144,11 @@ public final class Procedures {
     return new Result(
         "version BIGINT",
         warehouse.loadHead(arguments.getText("table")).table().alterTable(change).version());
+  }
+
+  private static Result undropTable(Warehouse warehouse, Arguments arguments) {
+    String name = TableNames.normalizeName(arguments.getText("table"));
+    return new Result("version BIGINT", warehouse.getCatalog().undropTable(name).version());
   }
 
   private static Result readCurrentVersion(Warehouse warehouse, Arguments arguments) {

@@ -48,7 +48,7 @@ public final class CachedTables {
    * version, so a concurrent one would find no entry, and leave that older version in the cache.
    */
   public static void runRefresh(String catalogName, Identifier table, Runnable refresh) {
-    DriverResources.getCurrent().expireHeads(table.name());
+    DriverResources.getCurrent().expireHeads(Identifiers.toName(table));
     runNumberedRefresh(catalogName, table, refresh);
     refreshAliases(catalogName, table);
   }

@@ -100,7 +100,7 @@ public record TableVersion(
   /** A copy in another store has the table's id, so the heads are compared as well. */
   private boolean hasLogOf(Table other) {
     // The handle of this version may be of a replaced incarnation.
-    Table current = table.getCatalog().loadTable(table.getName());
+    Table current = table.getCatalog().loadTable(table.getReference());
     if (!current.getId().equals(other.getId())) {
       return false;
     }

@@ -1,10 +1,12 @@
 package io.tablelog.spark.session;
 
 import io.tablelog.client.Catalog;
+import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableDroppedException;
 import io.tablelog.client.TableNotFoundException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -112,6 +114,17 @@ public final class Warehouse {
     }
   }
 
+  public void renameTable(String name, String newName) {
+    try {
+      catalog.renameTable(name, newName);
+    } finally {
+      for (String changedName : List.of(name, newName)) {
+        evictHandle(changedName);
+        DriverResources.getCurrent().expireHeads(changedName);
+      }
+    }
+  }
+
   /**
    * Discards the handle of a dropped or replaced table, on which a stale read could still succeed.
    */
@@ -123,7 +136,11 @@ public final class Warehouse {
     Table table = tables.get(name);
     if (table != null) {
       try {
-        return new TableVersion(table, table.getSnapshot(staleness), storage, false);
+        Snapshot snapshot = table.getSnapshot(staleness);
+        if (snapshot.getTableName().equals(table.getName())) {
+          return new TableVersion(table, snapshot, storage, false);
+        }
+        tables.remove(name, table);
       } catch (TableNotFoundException | TableDroppedException e) {
         // A handle belongs to one incarnation, and the name may have a newer one.
         tables.remove(name, table);

@@ -4,6 +4,7 @@ import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 import static io.tablelog.spark.session.Interrupts.runInterruptibly;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import io.tablelog.client.Append;
@@ -13,6 +14,7 @@ import io.tablelog.client.DefinitionCheck;
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
+import io.tablelog.core.service.TableNames;
 import io.tablelog.jobs.StreamSchemas;
 import io.tablelog.spark.option.OptionSet;
 import io.tablelog.spark.option.OptionSpec;
@@ -150,7 +152,10 @@ final class MicroBatchWrite implements StreamingWrite {
     // Spark invalidates at most the version of the table that the query started with.
     List<String> nameParts = Splitter.on('.').limit(3).splitToList(query.sink().name());
     CachedTables.refreshTable(
-        nameParts.get(0), Identifier.of(new String[] {nameParts.get(1)}, table.getName()));
+        nameParts.get(0),
+        Identifier.of(
+            new String[] {CharMatcher.is('`').trimFrom(nameParts.get(1))},
+            TableNames.getSimpleName(table.getName())));
   }
 
   private Committed finishWrite(StartedWrite write, WriterCommitMessage[] messages) {

@@ -33,10 +33,11 @@ public final class SelectStatement {
    * Parses {@code sql}, or throws {@link IllegalArgumentException} unless it is one SELECT. Copies
    * the pipes that it reads into the directory of {@code session}.
    */
-  public SelectStatement(Session session, String sql) {
+  public SelectStatement(Session session, String sql, CatalogReferences references) {
     this.session = session;
     JsonNode tree = SqlParser.parseSelect(session, sql);
-    boolean isEdited = PipeCopies.replacePipes(session, tree);
+    boolean isEdited = references.replaceReferences(session, tree);
+    isEdited |= PipeCopies.replacePipes(session, tree);
     this.columnUsage = new ColumnUsage(tree);
     visitNode(tree, tree, Set.of());
     for (ParquetScan scan : parquetScans) {

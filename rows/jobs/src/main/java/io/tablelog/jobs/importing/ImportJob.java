@@ -85,7 +85,7 @@ public final class ImportJob extends TableJob {
   protected JobResult runAttempt(@Nullable BatchId batch) {
     if (batch != null) {
       return findOwnCreation(
-              table.getCatalog().findCreation(table.getName(), batch, OPERATION).stream())
+              table.getCatalog().findCreation(table.getReference(), batch, OPERATION).stream())
           .orElseGet(() -> importFiles(sourceSupplier.get(), batch));
     }
     ImportSource source = sourceSupplier.get();
@@ -93,7 +93,7 @@ public final class ImportJob extends TableJob {
         source.deriveWriterId(
             stores, table.getSnapshot().getDefinition(), inspector.findTimeZone());
     return findOwnCreation(
-            CreatingImportJob.streamCreations(table.getCatalog(), table.getName(), writerId))
+            CreatingImportJob.streamCreations(table.getCatalog(), table.getReference(), writerId))
         .orElseGet(
             () ->
                 new ImportJob(table, stores, () -> source, inspector, mode)

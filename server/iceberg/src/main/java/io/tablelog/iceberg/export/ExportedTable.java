@@ -49,8 +49,7 @@ public record ExportedTable(ExportResources resources, String name, int icebergF
 
   /** Throws unless the table in {@code head} exists and can have this Iceberg format. */
   public void checkState(TableState head) {
-    CatalogNames.requireTable(
-        CatalogNames.NAMESPACE, name, MigrationSources.isReadable(head.getHeader()));
+    CatalogNames.requireTable(name, MigrationSources.isReadable(head.getHeader()));
     if (icebergFormat > 2) {
       TableFormats.requireVersion2(head.getHeader().getFormat(), name, "Iceberg format 3");
     }

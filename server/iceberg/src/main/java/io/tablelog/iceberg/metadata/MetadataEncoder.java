@@ -77,8 +77,12 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
 
   /** Clients take a table with another UUID for a replacement, so this derivation is fixed. */
   private UUID deriveUuid(String keyPrefix) {
+    long incarnation =
+        header.getOriginalIncarnation() == 0
+            ? header.getIncarnation()
+            : header.getOriginalIncarnation();
     return UUID.nameUUIDFromBytes(
-        (layout.getLocation(keyPrefix) + "#" + header.getIncarnation()).getBytes(UTF_8));
+        (layout.getLocation(keyPrefix) + "#" + incarnation).getBytes(UTF_8));
   }
 
   private ObjectNode describeTable(UUID uuid, String keyPrefix, Map<String, String> properties) {

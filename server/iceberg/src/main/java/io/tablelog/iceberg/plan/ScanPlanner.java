@@ -69,7 +69,7 @@ public final class ScanPlanner {
 
   /** A request without a snapshot does not say which table and columns its client has loaded. */
   private static void checkUnambiguousHead(String name, TableHeader head) {
-    CatalogNames.requireTable(CatalogNames.NAMESPACE, name, MigrationSources.isReadable(head));
+    CatalogNames.requireTable(name, MigrationSources.isReadable(head));
     Schema schema = TableDefinitionCodec.decodeDefinition(head.getDefinition()).getSchema();
     if (head.getIncarnation() > 1
         || head.getDefinition().getRetiredNamesList().stream()
@@ -157,8 +157,7 @@ public final class ScanPlanner {
       ReadResponse version,
       ReadResponse head) {
     ReadRequest.Builder request = ReadRequest.newBuilder().setVersion(scan.getSnapshotId());
-    CatalogNames.requireTable(
-        CatalogNames.NAMESPACE, engine.getName(), version.getExists() && head.getExists());
+    CatalogNames.requireTable(engine.getName(), version.getExists() && head.getExists());
     checkArgument(
         version.getIncarnation() == head.getIncarnation(),
         "Table %s was replaced after snapshot-id=%s; load it again",

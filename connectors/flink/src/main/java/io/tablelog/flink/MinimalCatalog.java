@@ -16,12 +16,9 @@ import org.apache.flink.table.catalog.stats.CatalogColumnStatistics;
 import org.apache.flink.table.catalog.stats.CatalogTableStatistics;
 import org.apache.flink.table.expressions.Expression;
 
-/**
- * A catalog with the one database "default", and without views, functions, partition objects or
- * statistics.
- */
-abstract class SingleDatabaseCatalog extends AbstractCatalog {
-  SingleDatabaseCatalog(String name) {
+/** A catalog without views, functions, partition objects or statistics. */
+abstract class MinimalCatalog extends AbstractCatalog {
+  MinimalCatalog(String name) {
     super(name, "default");
   }
 
@@ -35,16 +32,6 @@ abstract class SingleDatabaseCatalog extends AbstractCatalog {
 
   @Override
   public void close() {}
-
-  @Override
-  public List<String> listDatabases() {
-    return List.of(getDefaultDatabase());
-  }
-
-  @Override
-  public boolean databaseExists(String name) {
-    return name.equals(getDefaultDatabase());
-  }
 
   void checkDatabase(String name) throws DatabaseNotExistException {
     if (!databaseExists(name)) {
@@ -164,18 +151,8 @@ abstract class SingleDatabaseCatalog extends AbstractCatalog {
   }
 
   @Override
-  public void createDatabase(String name, CatalogDatabase database, boolean ignoreIfExists) {
-    throw createRefusal("create a database");
-  }
-
-  @Override
-  public void dropDatabase(String name, boolean ignoreIfNotExists, boolean cascade) {
-    throw createRefusal("drop its database");
-  }
-
-  @Override
   public void alterDatabase(String name, CatalogDatabase database, boolean ignoreIfNotExists) {
-    throw createRefusal("alter its database");
+    throw createRefusal("alter a database");
   }
 
   @Override

@@ -1,0 +1,256 @@
+package io.tablelog.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.base.Throwables;
+import io.tablelog.core.catalog.CatalogLog;
+import io.tablelog.core.catalog.CatalogService;
+import io.tablelog.core.catalog.CatalogState;
+import io.tablelog.core.catalog.DirectoryHead;
+import io.tablelog.core.catalog.NameResolver;
+import io.tablelog.core.format.DirectoryEntry;
+import io.tablelog.core.lease.RefusalException;
+import io.tablelog.core.message.CatalogChange;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.message.TokenPrincipals;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.Caller;
+import io.tablelog.core.service.Right;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.service.TableNames;
+import io.tablelog.core.service.TableService;
+import io.tablelog.storage.StorageException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Reads the warehouse's catalog from storage, and sends its changes to {@code service}. Its futures
+ * fail with the public exceptions. Thread-safe.
+ */
+record CatalogClient(AsyncCatalog catalog, CatalogLog log, TableService service) {
+  private static final int MAX_ATTEMPT_COUNT = 20;
+  private static final int REFRESH_CONCURRENCY = 64;
+
+  CompletableFuture<CatalogState> readState() {
+    return catalog.readStorage(log::readState);
+  }
+
+  /** Yields the directory that holds {@code name}, whose table need not exist. */
+  CompletableFuture<Optional<DirectoryHead>> findDirectory(String name) {
+    return Failures.callTranslated(
+        () ->
+            TableNames.parseDirectoryReference(name)
+                .map(directory -> createResolver().readDirectory(directory).thenApply(Optional::of))
+                .orElseGet(() -> createResolver().findDirectory(TableNames.normalizeName(name))));
+  }
+
+  /** Yields the head of table {@code name}, or fails with {@link TableNotFoundException}. */
+  CompletableFuture<DirectoryHead> readTable(String name) {
+    return findDirectory(name)
+        .thenApply(
+            found -> {
+              found.ifPresent(
+                  table -> catalog.recordVersion(table.directory(), table.head().getVersion()));
+              return found
+                  .filter(table -> table.head().getExists())
+                  .orElseThrow(() -> catalog.createNotFoundException(name));
+            });
+  }
+
+  /** Yields the directory of the table that has {@code name}, or was last dropped with it. */
+  CompletableFuture<String> resolveDirectory(String name) {
+    Optional<String> referenced = TableNames.parseDirectoryReference(name);
+    if (referenced.isPresent()) {
+      return completedFuture(referenced.get());
+    }
+    return Futures.recoverFailure(
+        findDirectory(name)
+            .thenApply(
+                holder ->
+                    holder
+                        .filter(table -> table.head().getVersion() > 0)
+                        .map(DirectoryHead::directory)
+                        .or(
+                            () ->
+                                log
+                                    .getKnownState()
+                                    .listReleasedDirectories(TableNames.normalizeName(name))
+                                    .stream()
+                                    .findFirst())
+                        .or(() -> holder.map(DirectoryHead::directory))
+                        .orElseThrow(() -> catalog.createNotFoundException(name))),
+        TablelogException.class,
+        failure ->
+            completedFuture(
+                log.getKnownState()
+                    .findClaimant(TableNames.normalizeName(name))
+                    .filter(claimant -> isUnreadable(failure))
+                    .orElseThrow(() -> failure)));
+  }
+
+  /** Yields the directory that holds {@code name}, and allocates one if none does. */
+  CompletableFuture<DirectoryHead> allocateDirectory(String name) {
+    return findDirectory(name)
+        .thenCompose(
+            found ->
+                found.isPresent()
+                    ? completedFuture(found.get())
+                    : submitChange(
+                            CatalogChange.newBuilder()
+                                .setAllocateDirectory(TableNames.normalizeName(name)))
+                        .thenCompose(unused -> readState())
+                        .thenCompose(unused -> findDirectory(name))
+                        .thenApply(
+                            allocated ->
+                                allocated.orElseThrow(
+                                    () -> CommitConflictException.reportRename(name))));
+  }
+
+  /** Yields whether the catalog has changed. */
+  CompletableFuture<Boolean> submitChange(CatalogChange.Builder change) {
+    return Futures.callOperation(() -> service.submitCommit(CatalogService.createRequest(change)))
+        .thenApply(response -> !RefusalException.requireAccepted(response).getDuplicate())
+        .exceptionally(
+            failure -> {
+              throw Failures.translateCommitFailure(failure);
+            });
+  }
+
+  CompletableFuture<Boolean> upgradeWarehouse() {
+    return submitChange(CatalogChange.newBuilder().setCreateCatalog(true))
+        .thenCompose(
+            isNew ->
+                catalog
+                    .listTableDirectories()
+                    .thenCompose(
+                        directories ->
+                            Futures.mapConcurrently(
+                                directories, REFRESH_CONCURRENCY, this::refreshDirectory))
+                    .thenApply(unused -> isNew));
+  }
+
+  /** A damaged table stays without an entry, and is listed and found under its directory. */
+  private CompletableFuture<Boolean> refreshDirectory(String directory) {
+    return Futures.recoverFailure(
+        AsyncCatalog.readHead(service, directory)
+            .thenCompose(
+                unused -> submitChange(CatalogChange.newBuilder().setRefreshDirectory(directory))),
+        TablelogException.class,
+        failure ->
+            isUnreadable(failure)
+                ? completedFuture(false)
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  CompletableFuture<List<String>> listTables() {
+    CompletableFuture<CatalogState> state = readStateIfAllowed();
+    CompletableFuture<Optional<Caller>> caller = findCaller();
+    return catalog
+        .listTableDirectories()
+        .thenCompose(
+            directories ->
+                state.thenCompose(
+                    known ->
+                        caller.thenCompose(
+                            rights ->
+                                // A server of an earlier release reveals the caller's rights only
+                                // for each table.
+                                createResolver()
+                                    .listTables(
+                                        rights.isPresent() ? known : CatalogState.EMPTY,
+                                        rights.isPresent()
+                                            ? directories
+                                            : directories.stream()
+                                                .filter(TableNames::isValid)
+                                                .toList(),
+                                        CatalogClient::isListedAfter)
+                                    .thenApply(names -> filterReadable(names, rights)))));
+  }
+
+  CompletableFuture<List<DroppedTable>> listDroppedTables() {
+    return readState()
+        .thenCombine(
+            findCaller(),
+            (state, caller) ->
+                state.listEntries().stream()
+                    .filter(DirectoryEntry::getIsDropped)
+                    .filter(
+                        entry ->
+                            caller.orElse(Caller.ANONYMOUS).hasRight(entry.getName(), Right.READ))
+                    .map(entry -> new DroppedTable(entry.getName(), entry.getDirectory()))
+                    .toList());
+  }
+
+  /** Yields those of {@code names} that the caller may read. */
+  CompletableFuture<List<String>> filterReadable(List<String> names) {
+    return findCaller().thenApply(caller -> filterReadable(names, caller));
+  }
+
+  private static List<String> filterReadable(List<String> names, Optional<Caller> caller) {
+    return names.stream()
+        .filter(name -> caller.orElse(Caller.ANONYMOUS).hasRight(name, Right.READ))
+        .toList();
+  }
+
+  /** Repeats {@code attempt}, which reads what it changes, while a concurrent change refuses it. */
+  static <T> CompletableFuture<T> retryConflicts(Supplier<CompletableFuture<T>> attempt) {
+    return retryConflicts(attempt, 1);
+  }
+
+  private static <T> CompletableFuture<T> retryConflicts(
+      Supplier<CompletableFuture<T>> attempt, int attemptCount) {
+    return Futures.recoverFailure(
+        Failures.callTranslated(attempt),
+        CommitConflictException.class,
+        conflict ->
+            attemptCount < MAX_ATTEMPT_COUNT
+                ? retryConflicts(attempt, attemptCount + 1)
+                : CompletableFuture.failedFuture(conflict));
+  }
+
+  /** Fails if the servers reject this client's token or warehouse. */
+  private CompletableFuture<Optional<Caller>> findCaller() {
+    ReadRequest request = ReadRequest.newBuilder().setTable(TableNames.CATALOG_DIRECTORY).build();
+    return Futures.recoverFailure(
+        Failures.callTranslated(() -> service.readSnapshot(request))
+            .thenApply(response -> Optional.of(getCaller(response))),
+        IllegalArgumentException.class,
+        invalidName -> completedFuture(Optional.empty()));
+  }
+
+  static Caller getCaller(ReadResponse response) {
+    return response.hasCallerRights()
+        ? Caller.fromProto(response.getCallerRights(), TokenPrincipals.getDefaultInstance())
+        : Caller.ANONYMOUS;
+  }
+
+  /** A role that may use only one table's directory finds that table without the catalog. */
+  CompletableFuture<CatalogState> readStateIfAllowed() {
+    return catalog.readStorage(() -> CatalogLog.ignoreDenial(log.readState()));
+  }
+
+  private NameResolver createResolver() {
+    return new NameResolver(
+        log, this::readStateIfAllowed, directory -> AsyncCatalog.readHead(service, directory));
+  }
+
+  private static boolean isUnreadable(RuntimeException failure) {
+    return failure.getCause() instanceof ServiceException service
+        && service.getCode() == ServiceException.Code.INTERNAL;
+  }
+
+  /** Omits a table that the token or the storage role may not read, and lists a damaged one. */
+  private static boolean isListedAfter(RuntimeException failure) {
+    if (failure instanceof PermissionDeniedException) {
+      return false;
+    }
+    if (!isUnreadable(failure)) {
+      throw failure;
+    }
+    return Throwables.getCausalChain(failure).stream()
+        .noneMatch(cause -> cause instanceof StorageException storage && storage.isAccessDenied());
+  }
+}

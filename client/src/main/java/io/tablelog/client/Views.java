@@ -1,0 +1,99 @@
+package io.tablelog.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.format.ViewEntry;
+import io.tablelog.core.message.CatalogChange;
+import io.tablelog.core.message.ViewChange;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.TableNames;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads and changes the views of a catalog. Thread-safe. */
+record Views(CatalogClient client, Scheduler scheduler) {
+  CompletableFuture<List<String>> listViews() {
+    return client
+        .readStateIfAllowed()
+        .thenCompose(
+            state ->
+                client.filterReadable(state.listViews().stream().map(ViewEntry::getName).toList()));
+  }
+
+  CompletableFuture<Optional<View>> findView(String name) {
+    return findEntry(name)
+        .thenCompose(
+            entry ->
+                entry.isEmpty()
+                    ? completedFuture(Optional.empty())
+                    : client
+                        .filterReadable(List.of(entry.get().getName()))
+                        .thenApply(
+                            readable -> {
+                              if (readable.isEmpty()) {
+                                throw new PermissionDeniedException(
+                                    "The token lacks the read right on view " + name);
+                              }
+                              return entry.map(View::fromEntry);
+                            }));
+  }
+
+  CompletableFuture<Boolean> createView(View view) {
+    return submitChange(ViewChange.newBuilder().setNext(view.toEntry(scheduler.nextRandomLong())));
+  }
+
+  CompletableFuture<Boolean> createOrReplaceView(View view) {
+    return CatalogClient.retryConflicts(
+        () ->
+            findEntry(view.name())
+                .thenCompose(
+                    previous ->
+                        previous.isEmpty()
+                            ? createView(view)
+                            : submitChange(
+                                removeEntry(previous.get())
+                                    .setNext(view.toEntry(scheduler.nextRandomLong())))));
+  }
+
+  CompletableFuture<Boolean> renameView(String name, String newName) {
+    return CatalogClient.retryConflicts(
+        () ->
+            findEntry(name)
+                .thenCompose(
+                    previous ->
+                        previous.isEmpty()
+                            ? completedFuture(false)
+                            : submitChange(
+                                removeEntry(previous.get())
+                                    .setNext(
+                                        previous.get().toBuilder()
+                                            .setName(TableNames.normalizeName(newName))))));
+  }
+
+  CompletableFuture<Boolean> dropView(String name) {
+    return CatalogClient.retryConflicts(
+        () ->
+            findEntry(name)
+                .thenCompose(
+                    previous ->
+                        previous.isEmpty()
+                            ? completedFuture(false)
+                            : submitChange(removeEntry(previous.get()))));
+  }
+
+  private CompletableFuture<Optional<ViewEntry>> findEntry(String name) {
+    return client
+        .readStateIfAllowed()
+        .thenApply(state -> state.findView(TableNames.normalizeName(name)));
+  }
+
+  private static ViewChange.Builder removeEntry(ViewEntry entry) {
+    return ViewChange.newBuilder()
+        .setPrevious(ViewEntry.newBuilder().setName(entry.getName()).setId(entry.getId()));
+  }
+
+  private CompletableFuture<Boolean> submitChange(ViewChange.Builder change) {
+    return client.submitChange(CatalogChange.newBuilder().setChangeView(change));
+  }
+}

@@ -1,0 +1,84 @@
+package io.tablelog.core.catalog;
+
+import io.tablelog.core.format.DirectoryEntry;
+import io.tablelog.core.format.TableNaming;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.service.TableNames;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The head of the log in a table directory, which decides the table's name and existence. */
+public record DirectoryHead(String directory, ReadResponse head) {
+  private static final int MAX_FORMER_NAME_COUNT = 8;
+
+  /** Returns a number that every create, drop, undrop, rename and release increases. */
+  static long computeEpoch(long incarnation, boolean exists, long renameCount) {
+    return 2 * incarnation + (exists ? 0 : 1) + renameCount;
+  }
+
+  public TableNaming getNaming() {
+    return TableNames.resolveNaming(directory, head.getNaming());
+  }
+
+  public String getName() {
+    return getNaming().getName();
+  }
+
+  public long getRenameCount() {
+    return head.getNaming().getRenameCount();
+  }
+
+  /** Returns whether table {@code name} is here, or would be created here. */
+  public boolean holdsName(String name) {
+    return getName().equals(name) && !getNaming().getIsReleased();
+  }
+
+  public boolean hasTable(String name) {
+    return head.getExists() && holdsName(name);
+  }
+
+  long getEpoch() {
+    return computeEpoch(head.getIncarnation(), head.getExists(), getRenameCount());
+  }
+
+  /**
+   * Returns whether the catalog needs no entry, because nothing can be created or undropped here.
+   */
+  boolean isRetired() {
+    return getNaming().getIsReleased()
+        && head.getOldestRetainedVersion() >= head.getVersion()
+        && !TableNames.isValid(directory);
+  }
+
+  /**
+   * Returns the entry for this head, which must have been read after the entry in {@code state}.
+   */
+  DirectoryEntry createEntry(CatalogState state) {
+    DirectoryEntry previous =
+        state.findEntry(directory).orElse(DirectoryEntry.getDefaultInstance());
+    TableNaming naming = getNaming();
+    DirectoryEntry.Builder entry =
+        previous.toBuilder()
+            .setDirectory(directory)
+            .setName(naming.getName())
+            .setIsReleased(naming.getIsReleased())
+            .setExists(head.getExists())
+            .setEpoch(getEpoch())
+            .setIsDropped(!head.getExists() && head.getVersion() > 0);
+    if (previous.getEpoch() != getEpoch()) {
+      entry
+          .clearPendingNames()
+          .setReleaseSequence(naming.getIsReleased() ? state.getSequence() : 0);
+    }
+    if (!previous.getName().isEmpty() && !previous.getName().equals(naming.getName())) {
+      List<String> names = new ArrayList<>(previous.getFormerNamesList());
+      names.remove(naming.getName());
+      names.add(previous.getName());
+      entry
+          .clearFormerNames()
+          .addAllFormerNames(
+              names.subList(Math.max(0, names.size() - MAX_FORMER_NAME_COUNT), names.size()));
+    }
+    return entry.build();
+  }
+}

@@ -1,0 +1,220 @@
+package io.tablelog.core.catalog;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.format.CatalogRecord;
+import io.tablelog.core.format.DirectoryEntry;
+import io.tablelog.core.format.TableNaming;
+import io.tablelog.core.log.FormatFeature;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.TableNames;
+import io.tablelog.core.service.TableService;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Keeps each name with at most one directory or view. The catalog records a claim before a table's
+ * log can use the name, and removes it only after that log has made it unusable. Thread-safe.
+ */
+record NameClaims(CatalogLog log, TableService engines) {
+  /** The catalog has changed since an attempt read it. */
+  private static final class OutdatedStateException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  CompletableFuture<DirectoryHead> readHead(String directory) {
+    return engines
+        .readSnapshot(ReadRequest.newBuilder().setTable(directory).build())
+        .thenApply(head -> new DirectoryHead(directory, head));
+  }
+
+  /** Runs {@code attempt} on {@code state}, and on newer states while that one is outdated. */
+  <T> CompletableFuture<T> runAttempts(
+      CatalogState state, Function<CatalogState, CompletableFuture<T>> attempt) {
+    return Futures.recoverFailure(
+        Futures.callOperation(() -> attempt.apply(state)),
+        OutdatedStateException.class,
+        outdated -> log.readState().thenCompose(next -> runAttempts(next, attempt)));
+  }
+
+  /** Makes the entry of {@code directory} agree with its log. */
+  CompletableFuture<CatalogState> refreshDirectory(String directory) {
+    return runAttempts(
+        log.getKnownState(),
+        state -> readHead(directory).thenCompose(head -> recordHead(state, head)));
+  }
+
+  /**
+   * Records that a request for the epoch of {@code head} may leave the table with {@code name}. Is
+   * part of an attempt that read {@code head} after {@code state}.
+   */
+  CompletableFuture<CatalogState> addPendingName(
+      CatalogState state, DirectoryHead head, String name) {
+    return claimName(
+        state,
+        name,
+        Optional.of(head.directory()),
+        current -> {
+          DirectoryEntry entry = createEntry(state, current, head);
+          return listChange(
+              current,
+              entry.getPendingNamesList().contains(name)
+                  ? entry
+                  : entry.toBuilder().addPendingNames(name).build());
+        });
+  }
+
+  /**
+   * Appends the result of {@code decideRecords} while no view and no directory but {@code owner}
+   * claims {@code name}. Is part of an attempt.
+   */
+  CompletableFuture<CatalogState> claimName(
+      CatalogState state,
+      String name,
+      Optional<String> owner,
+      Function<CatalogState, List<CatalogRecord>> decideRecords) {
+    Optional<String> claimant = state.findClaimant(name);
+    if (claimant.isPresent() && !claimant.equals(owner)) {
+      return revokeClaim(state, claimant.get(), name);
+    }
+    return log.updateState(
+        current -> {
+          requireCurrent(current.findClaimant(name).equals(claimant));
+          String namespace = TableNames.getNamespace(name);
+          checkArgument(
+              current.hasNamespace(namespace),
+              "Namespace %s does not exist; run `tablelog create-namespace %s`",
+              namespace,
+              namespace);
+          if (current.findView(name).isPresent()) {
+            throw CatalogRefusal.refuseUsedName("View", name);
+          }
+          List<CatalogRecord> records = new ArrayList<>(decideRecords.apply(current));
+          current
+              .findRenamedTable(name)
+              .filter(renamed -> !owner.equals(Optional.of(renamed.getDirectory())))
+              .ifPresent(
+                  renamed -> records.addAll(listChange(current, removeFormerName(renamed, name))));
+          return records;
+        });
+  }
+
+  /**
+   * Takes one step towards ending the claim of {@code directory} on {@code name}, and then restarts
+   * the attempt. Refuses if its table has that name.
+   */
+  CompletableFuture<CatalogState> revokeClaim(CatalogState state, String directory, String name) {
+    return readHead(directory)
+        .thenCompose(
+            head -> {
+              if (head.hasTable(name)) {
+                throw CatalogRefusal.refuseUsedName("Table", name);
+              }
+              return head.holdsName(name)
+                      || head.createEntry(state).getPendingNamesList().contains(name)
+                  ? rejectForeignObjects(head)
+                      .thenCompose(unused -> fenceRequests(head, name))
+                      .thenCompose(unused -> refreshDirectory(directory))
+                  : recordHead(state, head);
+            })
+        .thenCompose(unused -> CompletableFuture.failedFuture(new OutdatedStateException()));
+  }
+
+  static List<CatalogRecord> listChange(CatalogState state, DirectoryEntry entry) {
+    return state.findEntry(entry.getDirectory()).equals(Optional.of(entry))
+        ? List.of()
+        : List.of(CatalogRecord.newBuilder().setPutDirectory(entry).build());
+  }
+
+  /** A log must not begin among another program's objects, which its cleanup could delete. */
+  private CompletableFuture<Void> rejectForeignObjects(DirectoryHead head) {
+    if (head.head().getLogSequence() > 0) {
+      return completedFuture(null);
+    }
+    return TableLocations.findObject(log.getWarehouse(), head.directory())
+        .thenCompose(
+            object ->
+                object.isEmpty()
+                    ? completedFuture(null)
+                    : readHead(head.directory())
+                        .thenAccept(
+                            later -> {
+                              requireCurrent(later.head().getLogSequence() == 0);
+                              throw new IllegalArgumentException(
+                                  "Cannot use the name %s: its location is not empty, and holds %s. Choose another name, or move the files"
+                                      .formatted(head.getName(), object.get()));
+                            }));
+  }
+
+  /** Ends the epoch of {@code head}. A refusal means that another request has ended it. */
+  private CompletableFuture<CommitResponse> fenceRequests(DirectoryHead head, String name) {
+    TableNaming naming = head.getNaming();
+    CommitRequest.Builder request =
+        CommitRequest.newBuilder()
+            .setTable(head.directory())
+            .setRenameCount(naming.getRenameCount())
+            .setRequiredDefinitionVersion(head.head().getDefinitionVersion())
+            .addRequiredFeatures(FormatFeature.TABLE_NAMES.getStoredName());
+    request
+        .getRecordBuilder()
+        .setSetNaming(
+            naming.toBuilder()
+                .setIsReleased(naming.getIsReleased() || head.holdsName(name))
+                .setRenameCount(naming.getRenameCount() + 1));
+    return engines.submitCommit(request.build());
+  }
+
+  private CompletableFuture<CatalogState> recordHead(CatalogState state, DirectoryHead head) {
+    return log.updateState(
+        current -> {
+          boolean hasEntry = current.findEntry(head.directory()).isPresent();
+          DirectoryEntry entry = createEntry(state, current, head);
+          if (!current.hasCatalog()
+              || (!hasEntry && (head.isRetired() || head.head().getLogSequence() == 0))) {
+            return List.of();
+          }
+          return head.isRetired()
+              ? List.of(CatalogRecord.newBuilder().setRemoveDirectory(head.directory()).build())
+              : listChange(current, entry);
+        });
+  }
+
+  /** An entry that changed after {@code state} may be newer than {@code head}. */
+  private static DirectoryEntry createEntry(
+      CatalogState state, CatalogState current, DirectoryHead head) {
+    requireCurrent(current.findEntry(head.directory()).equals(state.findEntry(head.directory())));
+    String claimant =
+        current
+            .findClaimant(head.getName())
+            .flatMap(current::findEntry)
+            .map(DirectoryEntry::getDirectory)
+            .orElse(head.directory());
+    checkArgument(
+        head.getNaming().getIsReleased() || claimant.equals(head.directory()),
+        "The directories %s and %s both claim the name %s; move the one that was copied into the warehouse to a directory with an unused name",
+        claimant,
+        head.directory(),
+        head.getName());
+    return head.createEntry(current);
+  }
+
+  private static DirectoryEntry removeFormerName(DirectoryEntry entry, String name) {
+    List<String> names = new ArrayList<>(entry.getFormerNamesList());
+    names.remove(name);
+    return entry.toBuilder().clearFormerNames().addAllFormerNames(names).build();
+  }
+
+  /** Restarts the attempt unless {@code isCurrent}. */
+  static void requireCurrent(boolean isCurrent) {
+    if (!isCurrent) {
+      throw new OutdatedStateException();
+    }
+  }
+}

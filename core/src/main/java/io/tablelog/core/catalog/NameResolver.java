@@ -1,0 +1,129 @@
+package io.tablelog.core.catalog;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.base.Throwables;
+import io.tablelog.core.format.DirectoryEntry;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.service.TableNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Finds tables by name, and lists them. Thread-safe.
+ *
+ * @param readState reads the head of {@code log}
+ * @param readHead reads the head of the log in a directory
+ */
+public record NameResolver(
+    CatalogLog log,
+    Supplier<CompletableFuture<CatalogState>> readState,
+    Function<String, CompletableFuture<ReadResponse>> readHead) {
+  private static final int LIST_CONCURRENCY = 32;
+
+  public CompletableFuture<DirectoryHead> readDirectory(String directory) {
+    return readHead.apply(directory).thenApply(head -> new DirectoryHead(directory, head));
+  }
+
+  /**
+   * Yields the directory that holds the normalized {@code name}, whose table need not exist. A
+   * table's log confirms its own name, so the catalog is read only if the last known directory
+   * lacks the table.
+   */
+  public CompletableFuture<Optional<DirectoryHead>> findDirectory(String name) {
+    Optional<String> knownClaimant = log.getKnownState().findClaimant(name);
+    CompletableFuture<Optional<DirectoryHead>> known = readClaimant(knownClaimant, name);
+    // A failure may concern a table that has since been renamed.
+    return known
+        .handle(
+            (head, failure) ->
+                failure == null
+                    ? head.filter(found -> found.hasTable(name)).isPresent()
+                    : isTransient(failure))
+        .thenCompose(
+            isFinal ->
+                isFinal
+                    ? known
+                    : readState
+                        .get()
+                        .thenCompose(
+                            state ->
+                                state.findClaimant(name).equals(knownClaimant)
+                                    ? known
+                                    : readClaimant(state.findClaimant(name), name))
+                        .exceptionallyCompose(
+                            failure ->
+                                known.thenCompose(
+                                    unused -> CompletableFuture.failedFuture(failure))));
+  }
+
+  /**
+   * Yields the sorted names of the tables in {@code directories}. It opens only those that {@code
+   * state} lacks or has as pending.
+   *
+   * @param isListedAfter decides whether a table that failed to open is listed, or throws
+   */
+  public CompletableFuture<List<String>> listTables(
+      CatalogState state, List<String> directories, Predicate<RuntimeException> isListedAfter) {
+    Set<String> names = new TreeSet<>();
+    List<String> undecidedDirectories = new ArrayList<>();
+    for (String directory : directories) {
+      Optional<DirectoryEntry> entry = state.findEntry(directory);
+      if (entry
+          .map(known -> known.getPendingNamesCount() > 0)
+          .orElse(TableNames.isValid(directory) || !state.hasCatalog())) {
+        undecidedDirectories.add(directory);
+      } else {
+        entry.filter(DirectoryEntry::getExists).ifPresent(known -> names.add(known.getName()));
+      }
+    }
+    return Futures.mapConcurrently(
+            undecidedDirectories,
+            LIST_CONCURRENCY,
+            directory -> findName(state, directory, isListedAfter))
+        .thenApply(
+            opened -> {
+              opened.forEach(name -> name.ifPresent(names::add));
+              return List.copyOf(names);
+            });
+  }
+
+  private CompletableFuture<Optional<String>> findName(
+      CatalogState state, String directory, Predicate<RuntimeException> isListedAfter) {
+    return Futures.recoverFailure(
+        readDirectory(directory)
+            .thenApply(head -> Optional.of(head.getName()).filter(head::hasTable)),
+        RuntimeException.class,
+        failure ->
+            completedFuture(
+                isListedAfter.test(failure)
+                    ? Optional.of(
+                        state
+                            .findEntry(directory)
+                            .map(DirectoryEntry::getName)
+                            .orElse(TableNames.getInitialName(directory)))
+                    : Optional.empty()));
+  }
+
+  private CompletableFuture<Optional<DirectoryHead>> readClaimant(
+      Optional<String> claimant, String name) {
+    return claimant.isEmpty()
+        ? completedFuture(Optional.empty())
+        : readDirectory(claimant.get())
+            .thenApply(head -> Optional.of(head).filter(found -> found.holdsName(name)));
+  }
+
+  private static boolean isTransient(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(cause -> cause instanceof ServiceException service && service.isTransient());
+  }
+}
