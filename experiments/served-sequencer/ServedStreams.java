@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 
 /**
@@ -54,6 +55,7 @@ public class ServedStreams {
       Random random = new Random(1);
       long startMs = System.currentTimeMillis();
       int batchCount = 0;
+      AtomicInteger redoneCount = new AtomicInteger();
       for (double offsetMs = 0; offsetMs < durationMs; batchCount++) {
         long dueMs = startMs + (long) offsetMs;
         Thread.sleep(Math.max(0, dueMs - System.currentTimeMillis()));
@@ -65,14 +67,16 @@ public class ServedStreams {
             "%s %3d s".formatted(isUpsert ? "upsert" : "append", (int) offsetMs / windowMs * windowMs / 1000);
         threads.execute(
             () -> {
-              job.commitBatch(batch);
+              if (job.commitBatch(batch).roundCount() > 1) {
+                redoneCount.incrementAndGet();
+              }
               recordLatency(label, System.currentTimeMillis() - dueMs);
             });
         offsetMs += random.nextExponential() * 1000 / totalRate;
       }
       threads.shutdown();
       threads.awaitTermination(5, TimeUnit.MINUTES);
-      System.out.println("files=" + table.getSnapshot().getFileCount());
+      System.out.println("files=" + table.getSnapshot().getFileCount() + " redone=" + redoneCount);
     }
     LATENCIES.forEach(
         (label, values) -> {

@@ -29,8 +29,8 @@ public final class BatchConnection implements AutoCloseable {
   private static final int IDLE_TICK_COUNT = 300;
   private static final int RECOVERY_TICK_COUNT = 100;
 
-  /** A peer is slow if its ping was outstanding at this many of the last 32 ticks. */
-  private static final int SLOW_TICK_COUNT = 16;
+  /** A peer is slow if its ping was outstanding at this many of the last 16 ticks. */
+  private static final int SLOW_TICK_COUNT = 10;
 
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
 
@@ -38,6 +38,7 @@ public final class BatchConnection implements AutoCloseable {
   private static final int FIRST_SILENCE_TICK_COUNT = 20;
 
   private final String address;
+  private final boolean isSequencer;
   private final GrpcConnection connection;
   private final Scheduler scheduler;
   private final Set<CancellableContext> calls = new HashSet<>();
@@ -56,6 +57,15 @@ public final class BatchConnection implements AutoCloseable {
 
   /** Takes ownership of {@code connection}, which should carry no commits. */
   public BatchConnection(String address, GrpcConnection connection, Scheduler scheduler) {
+    this(address, connection, scheduler, /* isSequencer= */ false);
+  }
+
+  /**
+   * A sequencer is near its server, so late answers mean that it is slow, and end its calls too.
+   */
+  public BatchConnection(
+      String address, GrpcConnection connection, Scheduler scheduler, boolean isSequencer) {
+    this.isSequencer = isSequencer;
     this.address = address;
     this.connection = connection;
     this.scheduler = scheduler;
@@ -128,11 +138,11 @@ public final class BatchConnection implements AutoCloseable {
   }
 
   private boolean isSlow() {
-    return Integer.bitCount(lateTicks) >= SLOW_TICK_COUNT;
+    return isSequencer && Integer.bitCount(lateTicks & 0xffff) >= SLOW_TICK_COUNT;
   }
 
   private String describeSilence() {
-    return address + " does not answer";
+    return address + " does not answer in time";
   }
 
   private void startTicking() {
@@ -156,7 +166,11 @@ public final class BatchConnection implements AutoCloseable {
         remainingRecoveryTickCount = 0;
         return;
       }
+      boolean wasSlow = isSlow();
       lateTicks = (lateTicks << 1) | (isPinging && hasAnswered ? 1 : 0);
+      if (isSlow() && !wasSlow) {
+        abandonedCalls = List.copyOf(calls);
+      }
       if (++silentTickCount >= (hasAnswered ? SILENCE_TICK_COUNT : FIRST_SILENCE_TICK_COUNT)) {
         problem = Objects.requireNonNullElse(problem, describeSilence());
         abandonedCalls = List.copyOf(calls);

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,8 @@ public final class SequencerService {
 
   /** Bounds an uploaded batch, whose encoding may be larger than its values. */
   private static final long MAX_ENCODING_OVERHEAD_BYTE_COUNT = 16 << 20;
+
+  private static final AtomicBoolean HAS_STARTED_CODE_WARM_UP = new AtomicBoolean();
 
   private record TableKey(String name, long incarnation) {}
 
@@ -60,6 +63,8 @@ public final class SequencerService {
           .asMap();
   private final Set<TableKey> warmingTables = ConcurrentHashMap.newKeySet();
   private final RateLimiter logLimiter = RateLimiter.create(1);
+
+  private volatile boolean hasReceivedChanges;
 
   /** {@code environment} has the {@code AWS_*} variables for imported files. */
   public SequencerService(Catalog catalog, Map<String, String> environment) {
@@ -193,6 +198,7 @@ public final class SequencerService {
 
   private CompletableFuture<JobResult> commitChanges(
       Table table, BatchRequest request, GroupedBatch member, byte[] content) {
+    hasReceivedChanges = true;
     return SharedSequencers.submitBatch(
         table, environment, decodeChanges(request, content), member);
   }
@@ -202,6 +208,14 @@ public final class SequencerService {
   }
 
   private CompletableFuture<?> warmUpTable(TableKey key, BatchRequest request) {
+    if (!HAS_STARTED_CODE_WARM_UP.getAndSet(true)) {
+      Thread thread =
+          new Thread(
+              () -> CodeWarmUp.commitGroups(() -> hasReceivedChanges),
+              "tablelog-sequencer-warm-up");
+      thread.setDaemon(true);
+      thread.start();
+    }
     if (!request.hasContent() || !warmingTables.add(key)) {
       return completedFuture(null);
     }

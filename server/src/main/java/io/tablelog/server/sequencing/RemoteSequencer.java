@@ -31,7 +31,8 @@ public final class RemoteSequencer implements SequencerEndpoint {
         new BatchConnection(
             "Sequencer " + address,
             new GrpcConnection(address, warehouse, ownSecurity, MoreExecutors.directExecutor()),
-            scheduler);
+            scheduler,
+            /* isSequencer= */ true);
   }
 
   @Override
