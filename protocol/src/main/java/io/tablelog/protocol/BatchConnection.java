@@ -11,7 +11,6 @@ import io.tablelog.core.service.ServiceException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -22,35 +21,17 @@ import org.jspecify.annotations.Nullable;
  * meanwhile, and its calls end when it falls silent. Thread-safe.
  */
 public final class BatchConnection implements AutoCloseable {
-  /** Time is counted in ticks, so that a pause of this process does not count against the peer. */
-  private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
-
-  private static final int SILENCE_TICK_COUNT = 8;
   private static final int IDLE_TICK_COUNT = 300;
-  private static final int RECOVERY_TICK_COUNT = 100;
-
-  /** A peer is slow if its ping was outstanding at this many of the last 16 ticks. */
-  private static final int SLOW_TICK_COUNT = 10;
-
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
 
-  /** A first connection includes the handshake, and the loading of classes on both sides. */
-  private static final int FIRST_SILENCE_TICK_COUNT = 20;
-
   private final String address;
-  private final boolean isSequencer;
+  private final PeerHealth health;
   private final GrpcConnection connection;
   private final Scheduler scheduler;
   private final Set<CancellableContext> calls = new HashSet<>();
   private boolean isTicking;
   private boolean isPinging;
-  private boolean hasAnswered;
-  private int silentTickCount;
   private int idleTickCount;
-  private int remainingRecoveryTickCount;
-
-  /** One bit for each recent tick. */
-  private int lateTicks;
 
   /** Why the peer gets no batch until it answers a ping, or null. */
   private @Nullable String problem;
@@ -65,7 +46,7 @@ public final class BatchConnection implements AutoCloseable {
    */
   public BatchConnection(
       String address, GrpcConnection connection, Scheduler scheduler, boolean isSequencer) {
-    this.isSequencer = isSequencer;
+    this.health = new PeerHealth(isSequencer);
     this.address = address;
     this.connection = connection;
     this.scheduler = scheduler;
@@ -96,11 +77,11 @@ public final class BatchConnection implements AutoCloseable {
 
   /** Returns whether the peer has been silent or slow within the last ten seconds. */
   public synchronized boolean isRecovering() {
-    return remainingRecoveryTickCount > 0;
+    return health.isRecovering();
   }
 
   public synchronized Duration getSilentTime() {
-    return TICK_INTERVAL.multipliedBy(silentTickCount);
+    return health.getSilentTime();
   }
 
   @Override
@@ -137,10 +118,6 @@ public final class BatchConnection implements AutoCloseable {
         };
   }
 
-  private boolean isSlow() {
-    return isSequencer && Integer.bitCount(lateTicks & 0xffff) >= SLOW_TICK_COUNT;
-  }
-
   private String describeSilence() {
     return address + " does not answer in time";
   }
@@ -149,7 +126,7 @@ public final class BatchConnection implements AutoCloseable {
     idleTickCount = 0;
     if (!isTicking) {
       isTicking = true;
-      scheduler.scheduleTask(TICK_INTERVAL, this::runTick);
+      scheduler.scheduleTask(PeerHealth.TICK_INTERVAL, this::runTick);
     }
   }
 
@@ -161,28 +138,19 @@ public final class BatchConnection implements AutoCloseable {
           && ((problem == null && !isRecovering()) || ++idleTickCount > IDLE_TICK_COUNT)) {
         isTicking = false;
         problem = null;
-        silentTickCount = 0;
-        lateTicks = isRecovering() ? 0 : lateTicks;
-        remainingRecoveryTickCount = 0;
+        health.recordIdleness();
         return;
       }
-      boolean wasSlow = isSlow();
-      lateTicks = (lateTicks << 1) | (isPinging && hasAnswered ? 1 : 0);
-      if (isSlow() && !wasSlow) {
+      if (health.recordTick(isPinging)) {
         abandonedCalls = List.copyOf(calls);
       }
-      if (++silentTickCount >= (hasAnswered ? SILENCE_TICK_COUNT : FIRST_SILENCE_TICK_COUNT)) {
-        problem = Objects.requireNonNullElse(problem, describeSilence());
-        abandonedCalls = List.copyOf(calls);
+      if (health.isSilent() && problem == null) {
+        problem = describeSilence();
       }
-      remainingRecoveryTickCount =
-          problem != null || isSlow()
-              ? RECOVERY_TICK_COUNT
-              : Math.max(0, remainingRecoveryTickCount - 1);
       startsPing = !isPinging;
       isPinging = true;
     }
-    scheduler.scheduleTask(TICK_INTERVAL, this::runTick);
+    scheduler.scheduleTask(PeerHealth.TICK_INTERVAL, this::runTick);
     abandonedCalls.forEach(CancellableContext::cancelRequest);
     if (startsPing) {
       Futures.observeOutcome(
@@ -200,8 +168,7 @@ public final class BatchConnection implements AutoCloseable {
   }
 
   private void recordAnswer() {
-    hasAnswered = true;
-    silentTickCount = 0;
+    health.recordAnswer();
     problem = null;
   }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AppendsBehindGroups {
   /** With its PUT, an append must be answered before its client tries another server. */
-  private static final Duration MAX_WAIT = Duration.ofMillis(200);
+  private static final Duration MAX_WAIT = Duration.ofMillis(300);
 
   /** A sequencer is busy while its groups follow each other within this time. */
   private static final Duration MAX_GROUP_INTERVAL = Duration.ofMillis(600);

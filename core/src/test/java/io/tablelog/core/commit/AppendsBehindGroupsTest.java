@@ -56,7 +56,7 @@ class AppendsBehindGroupsTest {
     decideGroup(ACCEPTANCE);
 
     assertThat(appends.tryDelayAppend(append)).isTrue();
-    scheduler.runFor(Duration.ofMillis(201));
+    scheduler.runFor(Duration.ofMillis(301));
 
     assertThat(nextRound).containsExactly(append);
     assertThat(appends.tryDelayAppend(append)).isFalse();
