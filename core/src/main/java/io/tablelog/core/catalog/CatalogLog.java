@@ -90,9 +90,16 @@ public final class CatalogLog {
         });
   }
 
-  /** Like {@link #readState}. Only an explicit upgrade creates a catalog so far. */
+  /** Like {@link #readState}, but first creates the catalog if the warehouse has no table's log. */
   public CompletableFuture<CatalogState> createIfWarehouseIsNew() {
-    return readState();
+    return readState()
+        .thenCompose(
+            state ->
+                state.hasCatalog()
+                    ? completedFuture(state)
+                    // The first table may belong to a catalog that was created after the read.
+                    : hasTableLog()
+                        .thenCompose(hasTable -> hasTable ? readState() : createCatalog()));
   }
 
   /**
@@ -145,7 +152,7 @@ public final class CatalogLog {
     return update.result();
   }
 
-  CompletableFuture<Boolean> hasTableLog() {
+  private CompletableFuture<Boolean> hasTableLog() {
     AtomicBoolean isFound = new AtomicBoolean();
     return listTableDirectories()
         .thenApply(List::iterator)
