@@ -70,4 +70,16 @@ class ManualExampleTest {
         Processes.buildJavaCommand(
             List.of("-XX:TieredStopAtLevel=1"), Main.class.getName(), List.of()));
   }
+
+  @Test
+  void runsShellExampleOfCatalogGuide(@TempDir Path directory) throws Exception {
+    assertThat(
+            runScript(
+                "export TABLELOG_WAREHOUSE=$PWD/warehouse\n"
+                    + Examples.readScript("docs/catalog.md"),
+                directory))
+        .contains("Already committed as version 2")
+        .containsPattern("Oslo\\W+2")
+        .doesNotContain("Rome");
+  }
 }

@@ -50,6 +50,21 @@ class SqlCatalogTest extends FlinkFixture {
   }
 
   @Test
+  void writesToARenamedTableOfAnotherDatabase() throws Exception {
+    runSql(
+        "CREATE TABLE u (id INT)",
+        "CREATE DATABASE sales",
+        "CREATE TABLE sales.t (id INT)",
+        "ALTER TABLE sales.t RENAME TO sales.u",
+        "INSERT INTO sales.u VALUES (7)",
+        "CREATE TABLE v LIKE sales.u");
+
+    assertThat(catalog.listTables()).containsExactly("sales.u", "u", "v");
+    assertThat(catalog.loadTable("sales.u").getSnapshot().getRowCount()).isEqualTo(1);
+    assertThat(catalog.loadTable("u").getSnapshot().getRowCount()).isZero();
+  }
+
+  @Test
   void createsATable() throws Exception {
     runSql(
         "CREATE TABLE t (id SMALLINT NOT NULL COMMENT 'key', p VARCHAR(3)) COMMENT 'clicks' PARTITIONED BY (p)",
@@ -78,14 +93,14 @@ class SqlCatalogTest extends FlinkFixture {
           CREATE TABLE t AS SELECT 7 AS id | already exists
           INSERT OVERWRITE t VALUES (7) | OVERWRITE
           ALTER TABLE t ADD p STRING | cannot alter
-          ALTER TABLE t RENAME TO u | cannot rename
+          ALTER TABLE t RENAME TO t | exists already
           CREATE TABLE u (id INT) WITH ('connector' = 'datagen') | TEMPORARY TABLE
           CREATE TABLE u (id INT, twice AS id * 2) | computed
           CREATE TABLE u (id INT PRIMARY KEY NOT ENFORCED) | PRIMARY KEY
           CREATE TABLE u (seen TIMESTAMP(9)) | precision of 6
           CREATE TABLE u (seen TIME) | cannot store
           CREATE VIEW u AS SELECT 1 | TEMPORARY VIEW
-          CREATE DATABASE other | cannot create
+          CREATE DATABASE other COMMENT 'text' | cannot store
           INSERT INTO u VALUES (7) | Cannot find table
           """)
   void refusesAStatementWithoutEffect(String statement, String message) throws Exception {

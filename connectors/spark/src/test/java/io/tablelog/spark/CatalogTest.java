@@ -43,6 +43,34 @@ class CatalogTest extends SparkFixture {
   }
 
   @Test
+  void renamesAndUndropsTablesInNamespaces() {
+    runSql(
+        "CREATE TABLE t AS SELECT 1 AS id",
+        "CREATE NAMESPACE sales",
+        "CREATE TABLE sales.t AS SELECT 2 AS id",
+        "INSERT INTO sales.t VALUES (3)",
+        "DELETE FROM sales.t WHERE id = 2");
+    assertThat(queryRows("SELECT * FROM t")).containsExactly("1");
+    String location = catalog.loadTable("t").getLocation();
+
+    catalog.renameTable("t", "sales.old");
+    assertThatThrownBy(() -> runSql("INSERT INTO t VALUES (4)"))
+        .hasMessageContaining("TABLE_OR_VIEW_NOT_FOUND");
+    runSql("ALTER TABLE sales.t RENAME TO lake.default.t");
+    assertThat(queryRows("SELECT * FROM t")).containsExactly("3");
+    assertThat(formatRows(spark.read().format("tablelog").load(location))).containsExactly("1");
+    assertThat(queryRows("SHOW TABLES IN sales")).containsExactly("sales,old,false");
+    assertThatThrownBy(() -> runSql("DROP NAMESPACE sales"))
+        .hasMessageContaining("SCHEMA_NOT_EMPTY");
+
+    runSql(
+        "DROP NAMESPACE sales CASCADE",
+        "CREATE NAMESPACE sales",
+        "CALL system.undrop('sales.old')");
+    assertThat(queryRows("SELECT * FROM sales.old")).containsExactly("1");
+  }
+
+  @Test
   void failedCreateOrReplaceChangesNothing() {
     String failingQuery = "SELECT id + CAST(raise_error('injected') AS BIGINT) AS id FROM range(3)";
     assertThatThrownBy(() -> runSql("CREATE TABLE t AS " + failingQuery))

@@ -1,0 +1,170 @@
+package io.tablelog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.reflect.Reflection;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.PermissionDeniedException;
+import io.tablelog.client.Table;
+import io.tablelog.client.VersionExpiredException;
+import io.tablelog.client.View;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.state.LeaseHolders;
+import io.tablelog.storage.ObjectStore;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Names through a server, its Iceberg catalog and its access rules. */
+final class WarehouseCatalogTest extends ServerFixture {
+  private static final String NAMESPACES = "/iceberg/v1/namespaces";
+
+  @Test
+  void keepsTheIcebergUuidAcrossARenameAndAnUndrop() throws IOException {
+    TableServer server = startServer(configureServer());
+    Catalog catalog = openClient(server);
+    catalog.createTable("a", DEFINITION);
+    String expectedUuid = readUuid(server, "default/tables/a");
+
+    assertThat(postJson(server, NAMESPACES, "{'namespace':['sales']}")).isEqualTo(200);
+    assertThat(
+            postJson(
+                server,
+                "/iceberg/v1/tables/rename",
+                "{'source':{'namespace':['default'],'name':'a'},'destination':{'namespace':['sales'],'name':'b'}}"))
+        .isEqualTo(204);
+
+    assertThat(fetchPath(server, NAMESPACES + "/default/tables/a").statusCode()).isEqualTo(410);
+    assertThat(fetchPath(server, NAMESPACES + "/sales/tables").body()).contains("\"b\"");
+    assertThat(readUuid(server, "sales/tables/b")).isEqualTo(expectedUuid);
+    catalog.dropTable("sales.b");
+    assertThat(fetchPath(server, NAMESPACES + "/sales/tables/b").statusCode()).isEqualTo(404);
+    catalog.undropTable("sales.b");
+    assertThat(readUuid(server, "sales/tables/b")).isEqualTo(expectedUuid);
+    catalog.createTable("a", DEFINITION);
+    assertThat(readUuid(server, "default/tables/a")).isNotEqualTo(expectedUuid);
+  }
+
+  @Test
+  void keepsAnOpenWriterAndItsFilesWhenTheFormerNameIsUsedAgain() throws IOException {
+    Catalog catalog = openClient(startServer(configureServer()));
+    Table paused = catalog.createTable("a", DEFINITION);
+    appendBatch(paused, "loader", 0);
+    catalog.renameTable("a", "b");
+    Table successor = catalog.createTable("a", DEFINITION);
+
+    assertThat(appendBatch(successor, "loader", 0).duplicate()).isFalse();
+    appendBatch(paused, "loader", 1);
+    assertThat(successor.getSnapshot().getFileCount()).isEqualTo(1);
+    catalog.dropTable("a");
+    catalog.dropTable("b");
+    catalog.undropTable("b");
+    for (String name : List.of("a", "b")) {
+      catalog.cleanupTable(
+          name,
+          CleanupOptions.DEFAULT
+              .withRetention(Duration.ZERO)
+              .withFullSweep(true)
+              .withErasesNow(true));
+    }
+
+    assertThatThrownBy(() -> catalog.undropTable("a")).isInstanceOf(VersionExpiredException.class);
+    Table undropped = catalog.loadTable("b");
+    assertThat(appendBatch(undropped, "loader", 1).duplicate()).isTrue();
+    assertThat(undropped.getSnapshot().scanFiles(Predicates.alwaysTrue()))
+        .hasSize(2)
+        .allMatch(file -> store.headObject("a/" + file.getPath()).join().isPresent());
+  }
+
+  @Test
+  void appliesRightsToTheCurrentNameAndRefusesToWidenThem(@TempDir Path directory)
+      throws IOException {
+    Path tokens =
+        Files.writeString(
+            directory.resolve("tokens.json"),
+            "[%s,%s]"
+                .formatted(
+                    formatGrant("admin", "'*':'admin'"),
+                    formatGrant("analyst", "'sales.*':'read','sales.salaries':'none'")));
+    TableServer server = startServer(configureServer().setTokenFile(tokens));
+    TableServer follower = startServer(configureServer().setTokenFile(tokens));
+    Catalog admin = closeLater(configureClient(server.getAddress()).setToken("admin").build());
+    Catalog analyst =
+        closeLater(configureClient(follower.getAddress()).setToken("analyst").build());
+    admin.createNamespace("sales");
+    admin.createTable("sales.orders", DEFINITION);
+    admin.createTable("sales.salaries", DEFINITION);
+    admin.createView(new View("hidden", "duckdb", "SELECT 1", Map.of()));
+    Table orders = analyst.loadTable("sales.orders");
+
+    assertThat(analyst.listTables()).containsExactly("sales.orders");
+    assertThat(analyst.listViews()).isEmpty();
+    assertThatThrownBy(() -> analyst.createNamespace("other"))
+        .isInstanceOf(PermissionDeniedException.class);
+    assertThatThrownBy(() -> admin.renameTable("sales.salaries", "sales.open"))
+        .hasMessageContaining("would give principal analyst the read right");
+    assertThatThrownBy(() -> admin.renameView("hidden", "sales.open"))
+        .isInstanceOf(PermissionDeniedException.class);
+    admin.renameTable("sales.orders", "secret");
+    assertThatThrownBy(orders::getSnapshot).isInstanceOf(PermissionDeniedException.class);
+    admin.createTable("sales.orders", DEFINITION);
+    assertThat(analyst.loadTable("sales.orders").getDirectory())
+        .isNotEqualTo(orders.getDirectory());
+  }
+
+  @Test
+  void listsTablesFromTheCheckpointWithoutOpeningAny() {
+    Catalog writer = closeLater(Catalog.builder().setObjectStore(store).build());
+    for (int index = 0; index < 100; index++) {
+      writer.createTable("t" + index, DEFINITION);
+    }
+    List<String> keys = new CopyOnWriteArrayList<>();
+    ObjectStore recorder =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("getObject")) {
+                keys.add(arguments[0].toString());
+              }
+              return method.invoke(store, arguments);
+            });
+
+    assertThat(closeLater(Catalog.builder().setObjectStore(recorder).build()).listTables())
+        .hasSize(100);
+    assertThat(Set.copyOf(keys))
+        .hasSizeBetween(1, 18)
+        .allMatch(key -> key.startsWith("catalog.log/"));
+  }
+
+  private static String formatGrant(String token, String rights) {
+    return "{'principal':'%s','token_sha256':'%s','rights':{%s}}"
+        .formatted(token, LeaseHolders.hashToken(token), rights)
+        .replace('\'', '"');
+  }
+
+  private static int postJson(TableServer server, String path, String json) {
+    return sendRequest(
+            HttpClient.newHttpClient(),
+            HttpRequest.newBuilder(server.getHttpUri().resolve(path))
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofString(json.replace('\'', '"'))))
+        .statusCode();
+  }
+
+  private static String readUuid(TableServer server, String path) throws IOException {
+    String body = fetchPath(server, NAMESPACES + "/" + path).body();
+    return new ObjectMapper().readTree(body).requiredAt("/metadata/table-uuid").asText();
+  }
+}
