@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.reflect.Reflection;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.DroppedTable;
 import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
 import io.tablelog.client.VersionExpiredException;
@@ -122,6 +123,24 @@ final class WarehouseCatalogTest extends ServerFixture {
     admin.createTable("sales.orders", DEFINITION);
     assertThat(analyst.loadTable("sales.orders").getDirectory())
         .isNotEqualTo(orders.getDirectory());
+  }
+
+  @Test
+  void forgetsAnExpiredTableWhoseNameWasTaken() throws IOException {
+    Catalog catalog = openClient(startServer(configureServer()));
+    catalog.createNamespace("sales");
+    Table dropped = catalog.createTable("sales.a", DEFINITION);
+    catalog.dropTable("sales.a");
+    catalog.createTable("sales.b", DEFINITION);
+    catalog.renameTable("sales.b", "sales.a");
+    assertThat(catalog.listDroppedTables())
+        .containsExactly(new DroppedTable("sales.a", dropped.getDirectory()));
+
+    catalog.cleanupTable(
+        dropped.getReference(), CleanupOptions.DEFAULT.withRetention(Duration.ZERO));
+
+    assertThat(catalog.listDroppedTables()).isEmpty();
+    assertThat(catalog.listTables()).containsExactly("sales.a");
   }
 
   @Test

@@ -91,7 +91,22 @@ public final class CatalogService implements TableService {
               })
           .thenCompose(unused -> engines.sendRequest(request, context));
     }
-    return engines.sendRequest(request, context);
+    CompletableFuture<R> response = engines.sendRequest(request, context);
+    return request.message() instanceof CommitRequest commit && commit.getRecord().hasRetain()
+        ? response.thenCompose(
+            answer -> refreshIfDropped(request.getTable()).handle((unused, failure) -> answer))
+        : response;
+  }
+
+  /** Removes the entry of a table that has expired, so that the catalog does not grow with age. */
+  private CompletableFuture<CatalogState> refreshIfDropped(String directory) {
+    return claims
+        .readHead(directory)
+        .thenCompose(
+            table ->
+                table.head().getExists()
+                    ? completedFuture(log.getKnownState())
+                    : claims.refreshDirectory(directory));
   }
 
   /** A creation with files opens a lease first, after which the warehouse no longer looks new. */
