@@ -148,12 +148,13 @@ record CatalogClient(AsyncCatalog catalog, CatalogLog log, TableService service)
   CompletableFuture<List<String>> listTables() {
     CompletableFuture<CatalogState> state = readStateIfAllowed();
     CompletableFuture<Optional<Caller>> caller = findCaller();
-    return catalog
-        .listTableDirectories()
-        .thenCompose(
-            directories ->
-                state.thenCompose(
-                    known ->
+    // The state comes first, because its entries let the store list the directories concurrently.
+    return state.thenCompose(
+        known ->
+            catalog
+                .listTableDirectories()
+                .thenCompose(
+                    directories ->
                         caller.thenCompose(
                             rights ->
                                 // A server of an earlier release reveals the caller's rights only

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.format.CatalogObject;
 import io.tablelog.core.format.CatalogRecord;
+import io.tablelog.core.format.DirectoryEntry;
 import io.tablelog.core.format.ServerAddresses;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.StoreProbe;
@@ -68,7 +69,8 @@ public final class CatalogLog {
   public CompletableFuture<List<String>> listTableDirectories() {
     // An entry without a stored directory has nothing to maintain, so the listing is complete.
     return warehouse
-        .listDirectories("")
+        .listDirectories(
+            "", getKnownState().listEntries().stream().map(DirectoryEntry::getDirectory).toList())
         .thenApply(names -> names.stream().filter(TableNames::isDirectory).sorted().toList());
   }
 

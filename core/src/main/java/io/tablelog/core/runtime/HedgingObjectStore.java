@@ -164,6 +164,12 @@ public final class HedgingObjectStore implements ObjectStore {
   }
 
   @Override
+  public CompletableFuture<List<String>> listDirectories(
+      String prefix, List<String> expectedNames) {
+    return store.listDirectories(prefix, expectedNames);
+  }
+
+  @Override
   public String getLocation(String key) {
     return store.getLocation(key);
   }

@@ -111,14 +111,14 @@ record IcebergNames(EnginePool pool, RequestGate gate, Scheduler scheduler) {
   }
 
   CompletableFuture<HttpResponse> listTables(HttpRequest request) {
-    CompletableFuture<CatalogState> state = readState();
-    return translateFailure(pool.getCatalogLog().listTableDirectories())
+    return readState()
         .thenCompose(
-            directories ->
-                state.thenCompose(
-                    known ->
-                        createResolver()
-                            .listTables(known, directories, IcebergNames::requireDamage)))
+            known ->
+                translateFailure(pool.getCatalogLog().listTableDirectories())
+                    .thenCompose(
+                        directories ->
+                            createResolver()
+                                .listTables(known, directories, IcebergNames::requireDamage)))
         .thenApply(names -> describeNames(request, names));
   }
 

@@ -121,6 +121,15 @@ public interface ObjectStore extends AutoCloseable {
   CompletableFuture<List<String>> listDirectories(String prefix);
 
   /**
+   * Yields the same as the other form. A store that lists in pages splits the range at some of
+   * {@code expectedNames}, which are sorted, and lists the parts concurrently.
+   */
+  default CompletableFuture<List<String>> listDirectories(
+      String prefix, List<String> expectedNames) {
+    return listDirectories(prefix);
+  }
+
+  /**
    * Returns the absolute path or the URI of a key or prefix, without I/O.
    *
    * @throws StorageException if {@code key} is invalid

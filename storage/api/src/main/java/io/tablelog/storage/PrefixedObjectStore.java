@@ -80,6 +80,12 @@ public final class PrefixedObjectStore implements ObjectStore {
   }
 
   @Override
+  public CompletableFuture<List<String>> listDirectories(
+      String prefix, List<String> expectedNames) {
+    return store.listDirectories(directory + prefix, expectedNames);
+  }
+
+  @Override
   public String getLocation(String key) {
     return store.getLocation(directory + key);
   }

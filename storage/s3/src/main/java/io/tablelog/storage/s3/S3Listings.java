@@ -1,11 +1,17 @@
 package io.tablelog.storage.s3;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.storage.BlockingExecutor;
 import io.tablelog.storage.ListPage;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectKeys;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.EncodingType;
@@ -15,6 +21,9 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** Blocking listings under one root prefix, with retries. */
 final class S3Listings {
+  /** Below the 1,000 names of a page, so that a range has room for unexpected ones. */
+  private static final int RANGE_NAME_COUNT = 900;
+
   private final S3Transport transport;
   private final String rootPrefix;
 
@@ -44,9 +53,34 @@ final class S3Listings {
     }
   }
 
-  List<String> listDirectories(String prefix) {
+  /** Lists one range on {@code executor} for each page of {@code expectedNames}. Does not block. */
+  CompletableFuture<List<String>> listDirectories(
+      String prefix, List<String> expectedNames, BlockingExecutor executor) {
+    CompletableFuture<Set<String>> union = completedFuture(new TreeSet<>(ObjectKeys.ORDER));
+    for (int index = 0; index == 0 || index < expectedNames.size(); index += RANGE_NAME_COUNT) {
+      String start = index == 0 ? "" : expectedNames.get(index);
+      String end =
+          index + RANGE_NAME_COUNT < expectedNames.size()
+              ? expectedNames.get(index + RANGE_NAME_COUNT)
+              : "";
+      union =
+          union.thenCombine(
+              executor.submitOperation(() -> listRange(prefix, start, end)),
+              (names, range) -> {
+                names.addAll(range);
+                return names;
+              });
+    }
+    return union.thenApply(List::copyOf);
+  }
+
+  /** Lists at least the directories of the keys in (start, end]. An empty bound is open. */
+  private List<String> listRange(String prefix, String start, String end) {
     String directory = ObjectKeys.toDirectoryPrefix(prefix);
     ListObjectsV2Request.Builder request = createRequest(directory).delimiter("/");
+    if (!start.isEmpty()) {
+      request.startAfter(rootPrefix + directory + start);
+    }
     List<String> names = new ArrayList<>();
     ListObjectsV2Response page;
     do {
@@ -57,8 +91,10 @@ final class S3Listings {
                 .prefix()
                 .substring(rootPrefix.length() + directory.length(), child.prefix().length() - 1));
       }
-    } while (page.isTruncated());
-    names.sort(ObjectKeys.ORDER);
+    } while (page.isTruncated()
+        && (end.isEmpty()
+            || names.isEmpty()
+            || ObjectKeys.ORDER.compare(names.get(names.size() - 1) + "/", end) < 0));
     return names;
   }
 

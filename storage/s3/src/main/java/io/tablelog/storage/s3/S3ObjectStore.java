@@ -165,7 +165,13 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<List<String>> listDirectories(String prefix) {
-    return listingExecutor.submitOperation(() -> listings.listDirectories(prefix));
+    return listDirectories(prefix, List.of());
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listDirectories(
+      String prefix, List<String> expectedNames) {
+    return listings.listDirectories(prefix, expectedNames, listingExecutor);
   }
 
   @Override
