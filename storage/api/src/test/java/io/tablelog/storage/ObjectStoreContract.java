@@ -40,6 +40,16 @@ public abstract class ObjectStoreContract {
   }
 
   @Test
+  void listsDirectoriesWhateverNamesAreExpected() {
+    List<String> names = List.of("a", "t1899", "t1900", "t1900-x", "t2800", "z");
+    names.forEach(name -> store.putObject("w/" + name + "/object", new byte[0]).join());
+    List<String> expectedNames =
+        IntStream.range(1000, 3000).mapToObj(index -> "t" + index).toList();
+
+    assertThat(store.listDirectories("w", expectedNames).join()).isEqualTo(names);
+  }
+
+  @Test
   void reportsAbsentObject() {
     assertThat(store.getObject("a/b").join()).isEmpty();
     assertThat(store.headObject("a/b").join()).isEmpty();

@@ -1,9 +1,10 @@
 package io.tablelog.upgrade;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import io.tablelog.client.Catalog;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /**
  * Repeats the tests of its superclass on a table of commit 6a28fa52, whose servers also serve new
@@ -20,7 +21,6 @@ class ThirdReleaseIT extends SecondReleaseIT {
     runEveryJob(Release.NEW, Release.THIRD);
   }
 
-
   @Test
   void keepsOldReleasesFromTheWrongTableAfterARename() throws Exception {
     Catalog catalog = table.getCatalog();
@@ -33,9 +33,10 @@ class ThirdReleaseIT extends SecondReleaseIT {
 
     for (Release release : List.of(Release.OLD, Release.THIRD)) {
       for (List<String> route : List.of(List.<String>of(), servers)) {
-        for (List<String> command : List.of(
-            List.of("append", "events", writeRows("2,a"), "--no-batch-id"),
-            List.of("create", "archive", "--schema", "id bigint"))) {
+        for (List<String> command :
+            List.of(
+                List.of("append", "events", writeRows("2,a"), "--no-batch-id"),
+                List.of("create", "archive", "--schema", "id bigint"))) {
           JavaProcess refused = startCommand(release, route, command);
           assertThat(refused.process().waitFor()).isNotZero();
           assertThat(refused.readOutput()).containsIgnoringCase("upgrade");

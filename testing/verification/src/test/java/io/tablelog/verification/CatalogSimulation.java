@@ -145,7 +145,9 @@ final class CatalogSimulation {
           catalog
               .beginCreate(name, DEFINITION)
               .thenCompose(creation -> commitFile(creation, creation.getObjectStore(), "creator"));
-      case 4, 5, 6, 7 -> catalog.renameTable(name, loop.drawElement(NAMES));
+      case 4, 5, 6, 7 ->
+          catalog.renameTable(
+              drawName(/* prefersUsed= */ true), drawName(/* prefersUsed= */ false));
       case 8, 9, 10 -> catalog.dropTable(name);
       case 11, 12 -> catalog.undropTable(name);
       case 13 -> loadTable(process, name).thenAccept(process.handles()::add);
@@ -170,6 +172,14 @@ final class CatalogSimulation {
               ? SimulatedCatalogs.createView(catalog, name)
               : SimulatedCatalogs.dropView(catalog, name);
     };
+  }
+
+  private String drawName(boolean prefersUsed) {
+    List<String> preferred =
+        NAMES.stream()
+            .filter(name -> model.getDirectoriesByName().containsKey(name) == prefersUsed)
+            .toList();
+    return loop.drawElement(preferred.isEmpty() || loop.drawChance(0.2) ? NAMES : preferred);
   }
 
   CompletableFuture<Committed> appendFile(AsyncTable table) {
