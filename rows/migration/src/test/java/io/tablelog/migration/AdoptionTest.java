@@ -1,5 +1,6 @@
 package io.tablelog.migration;
 
+import io.tablelog.testing.KnownBugs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -221,7 +222,24 @@ class AdoptionTest extends MigrationTestBase {
         .hasMessageContaining("under the adopted root");
   }
 
-  @Test
+  @ParameterizedTest
+@ValueSource(booleans = {true, false})
+void erasesAllFilesOfSource(boolean dropsTable) throws Exception {
+TestSource source = createSource("delta");
+Path path = source.appendFile(1).path();
+migrateSource(source);
+if (!dropsTable) {
+source.replaceFiles(List.of(), source.files);
+}
+adoptSource(source);
+if (dropsTable) {
+catalog.dropTable(NAME);
+}
+catalog.cleanupTable(NAME, ERASURE.withFullSweep(true));
+KnownBugs.expectFailure("migration-source-files-outlive-erasure", () -> assertThat(path).doesNotExist());
+}
+
+@Test
   void refusesMissingFileBeforeFence() throws IOException {
     TestSource source = createSource("delta");
     Path path = source.appendFile(1).path();

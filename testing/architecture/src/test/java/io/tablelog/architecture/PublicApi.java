@@ -36,7 +36,8 @@ final class PublicApi {
           "flink.TablelogSink",
           "maintenance.MaintenanceWorker",
           "maintenance.TableRepair",
-          "parquet.deletion.DeletionVectorReader",
+          "migration.Migration",
+"parquet.deletion.DeletionVectorReader",
           "parquet.deletion.DeletionVectorWriter",
           "sequencer.KeyedTable",
           "storage.StorageException");
