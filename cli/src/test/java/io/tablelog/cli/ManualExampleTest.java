@@ -1,14 +1,14 @@
 package io.tablelog.cli;
 
-import java.nio.file.Files;
-import java.sql.Statement;
-import java.sql.DriverManager;
-import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tablelog.cli.framework.Processes;
 import io.tablelog.testing.Examples;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -55,25 +55,36 @@ class ManualExampleTest {
   }
 
   @Test
-void runsShellExampleOfMigrationGuide(@TempDir Path directory) throws Exception {
-Path log = Files.createDirectories(directory.resolve("delta-events/_delta_log"));
-Path file = log.resolveSibling("rows.parquet");
-try (Connection connection = DriverManager.getConnection("jdbc:duckdb:"); Statement statement = connection.createStatement()) {
-statement.execute("COPY (SELECT range AS id FROM range(731)) TO '" + file + "'");
-}
-Files.writeString(log.resolve("00000000000000000000.json"),
+  void runsShellExampleOfMigrationGuide(@TempDir Path directory) throws Exception {
+    Path log = Files.createDirectories(directory.resolve("delta-events/_delta_log"));
+    Path file = log.resolveSibling("rows.parquet");
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute("COPY (SELECT range AS id FROM range(731)) TO '" + file + "'");
+    }
+    Files.writeString(
+        log.resolve("00000000000000000000.json"),
 """
 {"protocol":{"minReaderVersion":1,"minWriterVersion":2}}
 {"metaData":{"id":"events","format":{"provider":"parquet","options":{}},"partitionColumns":[],"configuration":{},"schemaString":"%s"}}
 {"add":{"path":"rows.parquet","partitionValues":{},"size":%d,"modificationTime":0,"dataChange":true}}
 {"txn":{"appId":"loader","version":4}}
-""".formatted("{'type':'struct','fields':[{'name':'id','type':'long','nullable':true,'metadata':{}}]}".replace("'", "\\\""), Files.size(file)));
+"""
+            .formatted(
+                "{'type':'struct','fields':[{'name':'id','type':'long','nullable':true,'metadata':{}}]}"
+                    .replace("'", "\\\""),
+                Files.size(file)));
 
-assertThat(runScript("export TABLELOG_WAREHOUSE=$PWD/warehouse\n" + Examples.readScript("docs/migration.md"), directory))
-.contains("added 1 and removed 0 files", "731", "nothing changed", "with 1 stream positions");
-}
+    assertThat(
+            runScript(
+                "export TABLELOG_WAREHOUSE=$PWD/warehouse\n"
+                    + Examples.readScript("docs/migration.md"),
+                directory))
+        .contains(
+            "added 1 and removed 0 files", "731", "nothing changed", "with 1 stream positions");
+  }
 
-@Test
+  @Test
   void runsTableExampleOfReadme(@TempDir Path directory) throws Exception {
     String example =
         Examples.readBlocks("README.md", "sh")

@@ -124,7 +124,7 @@ final class TableMaintenance {
   /** Runs {@code action}, unless there is no table. */
   private void runCompactor(Consumer<Compactor> action) {
     try {
-      action.accept(loadCompactor());
+      loadCompactor().ifPresent(action);
     } catch (IncompleteCompactionException e) {
       recordResult(e.getResult());
       throw e;
@@ -134,13 +134,19 @@ final class TableMaintenance {
     }
   }
 
-  /** A table that has turned maintenance off still has an erasure deadline. */
-  private Compactor loadCompactor() {
+  /**
+   * A table that has turned maintenance off still has an erasure deadline. One that follows a
+   * source refuses every compaction.
+   */
+  private Optional<Compactor> loadCompactor() {
     Table table = loaded == null ? catalog.loadTable(name) : loaded.table();
     Snapshot head = table.getSnapshot();
     if (head.getVersion() != version) {
       version = head.getVersion();
       changedNanos = System.nanoTime();
+    }
+    if (head.findFollowedSource().isPresent()) {
+      return Optional.empty();
     }
     CompactionScope scope =
         TableProperties.allowsMaintenance(head.getDefinition())
@@ -153,7 +159,7 @@ final class TableMaintenance {
       hasFoundTable = true;
       loaded = new LoadedTable(table, scope, compactor);
     }
-    return loaded.compactor();
+    return Optional.of(loaded.compactor());
   }
 
   private void recordResult(CompactionResult result) {

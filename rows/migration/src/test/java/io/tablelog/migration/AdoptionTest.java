@@ -1,6 +1,5 @@
 package io.tablelog.migration;
 
-import io.tablelog.testing.KnownBugs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import io.tablelog.migration.TestSource.ModelFile;
 import io.tablelog.migration.source.SourceStorage;
 import io.tablelog.migration.source.SourceTable;
 import io.tablelog.parquet.store.FileStores;
+import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -223,23 +223,24 @@ class AdoptionTest extends MigrationTestBase {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {true, false})
-void erasesAllFilesOfSource(boolean dropsTable) throws Exception {
-TestSource source = createSource("delta");
-Path path = source.appendFile(1).path();
-migrateSource(source);
-if (!dropsTable) {
-source.replaceFiles(List.of(), source.files);
-}
-adoptSource(source);
-if (dropsTable) {
-catalog.dropTable(NAME);
-}
-catalog.cleanupTable(NAME, ERASURE.withFullSweep(true));
-KnownBugs.expectFailure("migration-source-files-outlive-erasure", () -> assertThat(path).doesNotExist());
-}
+  @ValueSource(booleans = {true, false})
+  void erasesAllFilesOfSource(boolean dropsTable) throws Exception {
+    TestSource source = createSource("delta");
+    Path path = source.appendFile(1).path();
+    migrateSource(source);
+    if (!dropsTable) {
+      source.replaceFiles(List.of(), source.files);
+    }
+    adoptSource(source);
+    if (dropsTable) {
+      catalog.dropTable(NAME);
+    }
+    catalog.cleanupTable(NAME, ERASURE.withFullSweep(true));
+    KnownBugs.expectFailure(
+        "migration-source-files-outlive-erasure", () -> assertThat(path).doesNotExist());
+  }
 
-@Test
+  @Test
   void refusesMissingFileBeforeFence() throws IOException {
     TestSource source = createSource("delta");
     Path path = source.appendFile(1).path();

@@ -1,9 +1,5 @@
 package io.tablelog.migration;
 
-import io.tablelog.testing.KnownBugs;
-import java.util.Comparator;
-import java.nio.file.Files;
-import java.util.stream.IntStream;
 import static io.tablelog.migration.DeltaTestSource.createColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,14 +9,18 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.migration.TestSource.ModelFile;
+import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.mapping.MappingUtil;
@@ -158,23 +158,34 @@ class ConversionTest extends MigrationTestBase {
   }
 
   @Test
-void findsOneUnreadableFileAmongMany() throws Exception {
-IcebergTestSource source = (IcebergTestSource) createSource("iceberg2");
-Path valid = source.writeFile(1, 1).path();
-List<Path> paths = IntStream.range(0, 257).mapToObj(index -> source.root.resolve(index + ".parquet"))
- .sorted(Comparator.comparingLong(path -> DataFile.builder().setPath(path.toString()).build().computePathHash())).toList();
-for (Path path : paths.subList(0, 256)) {
-Files.copy(valid, path);
-}
-TestSource.runSql("COPY (SELECT range AS id FROM range(1)) TO '%s'".formatted(paths.get(256)));
-var append = source.table.newAppend();
-paths.forEach(path -> append.appendFile(source.describeFile(new ModelFile(path, 1, 0, 1, new RoaringBitmap()))));
-append.commit();
-assertThatThrownBy(() -> migrateSource(source, source.createOptions().setInspectsAllFiles(true))).hasMessageContaining("no name mapping");
-KnownBugs.expectFailure("migration-misses-unsampled-file", () -> assertRefusal(source, "no name mapping"));
-}
+  void findsOneUnreadableFileAmongMany() throws Exception {
+    IcebergTestSource source = (IcebergTestSource) createSource("iceberg2");
+    Path valid = source.writeFile(1, 1).path();
+    List<Path> paths =
+        IntStream.range(0, 257)
+            .mapToObj(index -> source.root.resolve(index + ".parquet"))
+            .sorted(
+                Comparator.comparingLong(
+                    path -> DataFile.builder().setPath(path.toString()).build().computePathHash()))
+            .toList();
+    for (Path path : paths.subList(0, 256)) {
+      Files.copy(valid, path);
+    }
+    TestSource.runSql("COPY (SELECT range AS id FROM range(1)) TO '%s'".formatted(paths.get(256)));
+    var append = source.table.newAppend();
+    paths.forEach(
+        path ->
+            append.appendFile(
+                source.describeFile(new ModelFile(path, 1, 0, 1, new RoaringBitmap()))));
+    append.commit();
+    assertThatThrownBy(
+            () -> migrateSource(source, source.createOptions().setInspectsAllFiles(true)))
+        .hasMessageContaining("no name mapping");
+    KnownBugs.expectFailure(
+        "migration-misses-unsampled-file", () -> assertRefusal(source, "no name mapping"));
+  }
 
-@Test
+  @Test
   void refusesIcebergFeaturesByName() throws IOException {
     IcebergTestSource source = (IcebergTestSource) createSource("iceberg2");
     ModelFile file = source.appendFile(1);

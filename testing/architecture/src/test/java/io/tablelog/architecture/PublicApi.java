@@ -37,7 +37,7 @@ final class PublicApi {
           "maintenance.MaintenanceWorker",
           "maintenance.TableRepair",
           "migration.Migration",
-"parquet.deletion.DeletionVectorReader",
+          "parquet.deletion.DeletionVectorReader",
           "parquet.deletion.DeletionVectorWriter",
           "sequencer.KeyedTable",
           "storage.StorageException");
@@ -63,6 +63,7 @@ final class PublicApi {
               "io.tablelog.flink",
               "io.tablelog.jobs..",
               "io.tablelog.maintenance",
+              "io.tablelog.migration",
               "io.tablelog.parquet.deletion",
               "io.tablelog.sequencer",
               "io.tablelog.storage")
