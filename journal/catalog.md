@@ -33,3 +33,8 @@ Reading only the catalog would be faster, but would omit a table that an earlier
 
 - Seed 27 of the simulation showed that a warehouse got no catalog if its first table was created with rows: the creation's lease began the table's log, so the warehouse looked old. Opening that lease now creates the catalog.
 - With uniformly drawn names, the simulation committed only about one rename for each seed. It now prefers a used source and a free target.
+
+## Open
+
+A table that is dropped without the catalog stays listed until its entry is refreshed. Only opening every table, or a feature that locks earlier releases out of every table, would prevent that.
+`WarehouseCatalogTest.omitsATableThatWasDroppedWithoutTheCatalog` shows it.

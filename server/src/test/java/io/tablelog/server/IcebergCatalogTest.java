@@ -65,6 +65,7 @@ import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.rest.HTTPClient;
+import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.rest.RESTSessionCatalog;
 import org.apache.iceberg.rest.responses.LoadTableResponseParser;
 import org.apache.iceberg.types.Types;
@@ -323,6 +324,37 @@ final class IcebergCatalogTest extends ServerFixture {
                         load.setHeader("X-Tablelog-Max-Staleness", value))
                     .statusCode())
         .containsExactly(200, 400);
+  }
+
+  @Test
+  void storesViews() {
+    RESTCatalog views = closeLater(new RESTCatalog());
+    views.initialize(
+        "views",
+        Map.of(
+            "uri",
+            server.getHttpUri() + "/iceberg",
+            "io-impl",
+            "org.apache.iceberg.inmemory.InMemoryFileIO"));
+    TableIdentifier first = TableIdentifier.of("default", "first");
+    TableIdentifier second = TableIdentifier.of("default", "second");
+    Schema schema = openReader(server, "client").loadTable(IDENTIFIER).schema();
+    for (String query : List.of("SELECT 1", "SELECT 2")) {
+      views
+          .buildView(first)
+          .withSchema(schema)
+          .withDefaultNamespace(first.namespace())
+          .withQuery("trino", query)
+          .createOrReplace();
+    }
+
+    assertThatThrownBy(() -> views.renameView(first, IDENTIFIER))
+        .isInstanceOf(AlreadyExistsException.class);
+    views.renameView(first, second);
+    assertThat(views.listViews(first.namespace())).containsExactly(second);
+    assertThat(views.loadView(second).sqlFor("trino").sql()).isEqualTo("SELECT 2");
+    assertThat(views.dropView(second)).isTrue();
+    assertThat(views.viewExists(second)).isFalse();
   }
 
   @Test

@@ -15,6 +15,8 @@ import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.state.LeaseHolders;
 import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StorageException;
+import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -24,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -165,6 +168,28 @@ final class WarehouseCatalogTest extends ServerFixture {
     assertThat(Set.copyOf(keys))
         .hasSizeBetween(1, 18)
         .allMatch(key -> key.startsWith("catalog.log/"));
+  }
+
+  @Test
+  void omitsATableThatWasDroppedWithoutTheCatalog() throws Exception {
+    Catalog catalog = closeLater(Catalog.builder().setObjectStore(store).build());
+    catalog.createTable(TABLE, DEFINITION);
+    ObjectStore role =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                method.getName().equals("getObject")
+                        && arguments[0].toString().startsWith("catalog.log/")
+                    ? CompletableFuture.failedFuture(
+                        new StorageException("GET failed", "HTTP 403 AccessDenied", false, null))
+                    : method.invoke(store, arguments));
+
+    closeLater(Catalog.builder().setObjectStore(role).build()).dropTable(TABLE);
+
+    List<String> names = catalog.listTables();
+    catalog.upgradeWarehouse();
+    assertThat(catalog.listTables()).isEmpty();
+    KnownBugs.expectFailure("catalog-lists-dropped-table", () -> assertThat(names).isEmpty());
   }
 
   private static String formatGrant(String token, String rights) {

@@ -35,6 +35,7 @@ import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchPlanIdException;
 import org.apache.iceberg.exceptions.NoSuchPlanTaskException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.exceptions.NoSuchViewException;
 import org.apache.iceberg.exceptions.NoSuchWarehouseException;
 
 /** Routes the requests of the Iceberg REST protocol. */
@@ -46,6 +47,7 @@ public final class IcebergEndpoint {
   public static final String FORMAT_3_PATH = "/iceberg-v3";
 
   private static final String TABLE_TEMPLATE = "/v1/{prefix}/namespaces/{namespace}/tables/{table}";
+  private static final String VIEWS_TEMPLATE = "/v1/{prefix}/namespaces/{namespace}/views";
   private static final List<String> ENDPOINTS =
       List.of(
           "GET /v1/{prefix}/namespaces",
@@ -59,6 +61,13 @@ public final class IcebergEndpoint {
           "POST /v1/{prefix}/namespaces",
           "DELETE /v1/{prefix}/namespaces/{namespace}",
           "POST /v1/{prefix}/tables/rename",
+          "POST /v1/{prefix}/views/rename",
+          "GET " + VIEWS_TEMPLATE,
+          "POST " + VIEWS_TEMPLATE,
+          "GET " + VIEWS_TEMPLATE + "/{view}",
+          "HEAD " + VIEWS_TEMPLATE + "/{view}",
+          "POST " + VIEWS_TEMPLATE + "/{view}",
+          "DELETE " + VIEWS_TEMPLATE + "/{view}",
           // Listed so that a client's write gets this catalog's explanation.
           "POST /v1/{prefix}/namespaces/{namespace}/properties",
           "POST /v1/{prefix}/namespaces/{namespace}/register",
@@ -96,6 +105,8 @@ public final class IcebergEndpoint {
           409,
           CommitFailedException.class,
           409,
+          NoSuchViewException.class,
+          404,
           RenamedTableException.class,
           410);
 
@@ -126,6 +137,8 @@ public final class IcebergEndpoint {
   public void addRoutes(HttpListener listener, String path) {
     String namespace = "/v1/namespaces/{namespace}";
     String table = namespace + "/tables/{table}";
+    String view = namespace + "/views/{view}";
+    IcebergViews views = new IcebergViews(names);
     HttpEndpoint acknowledgeRequest = request -> completedFuture(IcebergNames.NO_CONTENT);
     ImmutableTable.<String, String, HttpEndpoint>builder()
         .put("GET", "/v1/config", IcebergEndpoint::getConfiguration)
@@ -157,6 +170,13 @@ public final class IcebergEndpoint {
         .put("POST", "/v1/namespaces", names::createNamespace)
         .put("DELETE", namespace, names::dropNamespace)
         .put("POST", "/v1/tables/rename", names::renameTable)
+        .put("GET", namespace + "/views", views::listViews)
+        .put("POST", namespace + "/views", views::createView)
+        .put("GET", view, views::loadView)
+        .put("HEAD", view, views::checkView)
+        .put("POST", view, views::replaceView)
+        .put("DELETE", view, views::dropView)
+        .put("POST", "/v1/views/rename", views::renameView)
         .buildOrThrow()
         .columnMap()
         .forEach(
