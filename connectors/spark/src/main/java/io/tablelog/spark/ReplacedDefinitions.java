@@ -42,7 +42,8 @@ final class ReplacedDefinitions {
 
     return existingSchema.sameType(newSchema)
         && DataType$.MODULE$.equalsIgnoreNameAndCompatibleNullability(existingSchema, newSchema)
-        && hasSamePartitioning(existing, replacement);
+        && hasSamePartitioning(existing, replacement)
+        && KeyProperties.describeKey(existing).equals(KeyProperties.describeKey(replacement));
   }
 
   static boolean hasSamePartitioning(TableDefinition existing, TableDefinition replacement) {
@@ -73,6 +74,13 @@ final class ReplacedDefinitions {
     List<TableChange> changes = new ArrayList<>();
     StructType schema = SparkSchemas.toSparkSchema(existing.getSchema().getFields());
     addFieldChanges(List.of(), schema, info.schema(), changes);
+    // A key column is not null, even if the statement does not say so.
+    changes.removeIf(
+        change ->
+            change instanceof TableChange.UpdateColumnNullability update
+                && existing
+                    .getKeyFields()
+                    .contains(existing.getSchema().getField(update.fieldNames()[0])));
     Set<String> commentKeys = new TreeSet<>();
     if (!info.properties().containsKey(TableCatalog.PROP_COMMENT)) {
       commentKeys.add(TableCatalog.PROP_COMMENT);

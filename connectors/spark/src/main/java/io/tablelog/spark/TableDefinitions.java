@@ -44,6 +44,7 @@ final class TableDefinitions {
 
   static TableDefinition createDefinition(TableInfo info) {
     Map<String, String> properties = convertProperties(info);
+    properties.keySet().removeIf(KeyProperties::isKeyProperty);
     checkArgument(
         info.constraints().length == 0,
         "Constraints other than NOT NULL are not supported: %s",
@@ -62,7 +63,9 @@ final class TableDefinitions {
     }
     List<String> partitionTerms =
         Arrays.stream(info.partitions()).map(SparkTransforms::toTerm).toList();
-    return TableDefinition.createDefinition(schema, partitionTerms).withProperties(properties);
+    return KeyProperties.declareKey(
+        TableDefinition.createDefinition(schema, partitionTerms).withProperties(properties),
+        info.properties());
   }
 
   /**
@@ -115,8 +118,11 @@ final class TableDefinitions {
   }
 
   static SchemaChange[] convertChanges(TableDefinition definition, TableChange... changes) {
-    List<SchemaChange> result = new ArrayList<>();
+    List<SchemaChange> result = new ArrayList<>(KeyProperties.convertChanges(definition, changes));
     for (TableChange change : changes) {
+      if (KeyProperties.changesKey(change)) {
+        continue;
+      }
       if (change instanceof TableChange.UpdateColumnComment update) {
         result.add(createComment(definition, result, update.fieldNames(), update.newComment()));
       } else if (change instanceof TableChange.SetProperty set) {

@@ -16,6 +16,8 @@ import io.tablelog.spark.statement.StatementRunner;
 import io.tablelog.spark.write.SchemaEvolution;
 import io.tablelog.spark.write.SinkRun;
 import io.tablelog.spark.write.TablelogWriteBuilder;
+import io.tablelog.spark.write.UpsertOptions;
+import io.tablelog.spark.write.UpsertWrite;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
@@ -60,6 +62,8 @@ class TablelogTable
 
   /** The session in which {@link TablelogFormat} resolved a stream's path to this table. */
   private @Nullable SparkSession resolvingSession;
+
+  private boolean acceptsAnySchema;
 
   TablelogTable(String name, TableVersion version) {
     this(name, version, CachedTables.getRefreshCount());
@@ -134,6 +138,13 @@ class TablelogTable
     return new TablelogTable(name, pinnedVersion, refreshCountAtLoad, true);
   }
 
+  @Override
+  public TablelogTable acceptAnySchema() {
+    TablelogTable target = pinVersion(version);
+    target.acceptsAnySchema = true;
+    return target;
+  }
+
   /** Spark does not move a table that reports no version. */
   @Override
   public @Nullable String version() {
@@ -153,12 +164,16 @@ class TablelogTable
   @Override
   public Map<String, String> properties() {
     Map<String, String> properties = new TreeMap<>(version.getDefinition().getProperties());
+    properties.putAll(KeyProperties.describeKey(version.getDefinition()));
     properties.put(TableCatalog.PROP_PROVIDER, TableDefinitions.PROVIDER);
     return properties;
   }
 
   @Override
   public Set<TableCapability> capabilities() {
+    if (acceptsAnySchema) {
+      return EnumSet.of(TableCapability.BATCH_WRITE, TableCapability.ACCEPT_ANY_SCHEMA);
+    }
     return EnumSet.of(
         TableCapability.BATCH_READ,
         TableCapability.BATCH_WRITE,
@@ -195,6 +210,9 @@ class TablelogTable
     if (!session.equals(resolvingSession)) {
       TablelogFormat.checkTargetPath(info.options().get("path"), name, session);
     }
+    if (UpsertOptions.isUpsert(info.options())) {
+      return new UpsertWrite(version, info);
+    }
     return new TablelogWriteBuilder(
         version, info, /* hasCatalog= */ resolvingSession == null, StatementRunner::rerunAppend);
   }
@@ -216,6 +234,7 @@ class TablelogTable
   @Override
   public final boolean equals(Object other) {
     return other instanceof TablelogTable table
+        && acceptsAnySchema == table.acceptsAnySchema
         && version.getIdentity().equals(table.version.getIdentity());
   }
 

@@ -64,6 +64,30 @@ class GuideIT extends SparkFixture {
   }
 
   @Test
+  void runsUpsertExamples() throws Exception {
+    String page = "docs/spark-upserts.md";
+    for (String example : Examples.readBlocks(page, "sql")) {
+      runSql(example.strip().split(";"));
+    }
+    String checkpointDirectory = directory.resolve("checkpoint").toString();
+
+    spark
+        .readStream()
+        .table("lake.default.user_events")
+        .writeStream()
+        .option("upsert", true)
+        .option("operation-column", "op")
+        .option("checkpointLocation", checkpointDirectory)
+        .trigger(Trigger.AvailableNow())
+        .toTable("lake.default.users")
+        .awaitTermination();
+
+    assertThat(queryRows("SELECT * FROM users")).containsExactly("1,sport,Oslo,20");
+    assertThat(Files.readString(Path.of("src/test/java/io/tablelog/spark/GuideIT.java")))
+        .containsIgnoringWhitespaces(Examples.readBlocks(page, "java").toArray(String[]::new));
+  }
+
+  @Test
   void runsExamples() throws Exception {
     runSql("RESET spark.sql.defaultCatalog");
     for (String page : List.of(PAGE, STREAMING_PAGE)) {

@@ -1,6 +1,9 @@
 package io.tablelog.sequencer;
 
 import com.google.common.collect.ImmutableSortedMap;
+import io.tablelog.client.DefinitionCheck;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.schema.Field;
@@ -15,6 +18,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -57,6 +61,21 @@ final class GroupChanges {
 
   KeySet getKeys() {
     return keys;
+  }
+
+  /** Returns a predicate that matches every row and marker of the keys. */
+  Predicate computeReadPredicate() {
+    return Predicates.or(
+        keys.toPredicate(definition),
+        hasSequenceColumn ? MarkerWriter.matchDigestFiles(definition) : Predicates.alwaysFalse());
+  }
+
+  /** Returns the check for a commit of changes that were applied under {@code definition}. */
+  static DefinitionCheck requireDefinition(TableDefinition definition) {
+    return current ->
+        current.equals(definition)
+            ? Optional.empty()
+            : Optional.of("The changes were applied under an earlier definition");
   }
 
   KeyState getState(int keyNumber) {

@@ -18,7 +18,6 @@ import io.tablelog.sequencer.index.StoredRow;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -194,12 +193,7 @@ final class GroupCommit implements AutoCloseable {
     edits = next;
     transaction.removeFiles(edits.removed());
     transaction.addFiles(edits.added());
-    TableDefinition definition = transaction.getDefinition();
-    transaction.setDefinitionCheck(
-        current ->
-            current.equals(definition)
-                ? Optional.empty()
-                : Optional.of("The changes were applied under an earlier definition"));
+    transaction.setDefinitionCheck(GroupChanges.requireDefinition(transaction.getDefinition()));
   }
 
   private void restartReads(long minVersion) {

@@ -3,19 +3,14 @@ package io.tablelog.sequencer;
 import io.tablelog.client.FileAllocator;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
-import io.tablelog.core.schema.TableDefinition;
-import io.tablelog.core.schema.TableProperties;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.Transfers;
-import io.tablelog.parquet.write.TableWriter;
-import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
@@ -84,36 +79,8 @@ final class GroupFiles {
   }
 
   private List<DataFile> writeRows(DeletionVectorWriter vectors, long timeMs) {
-    TableDefinition definition = changes.getDefinition();
-    WriterOptions options =
-        context.writerOptions().withTargetByteCount(TableProperties.getTargetByteCount(definition));
-    List<DataFile> files = new ArrayList<>();
-    try (var writer =
-        new TableWriter(definition, store, allocator::allocatePath, options.withLineage(true))) {
-      writer.setSmallFileListener(
-          (file, content) -> context.index().addFile(definition, file, content));
-      new NewRowWriter(changes, writer)
-          .writeRows(new TableReader(definition, store, context.fileStores()));
-      writer.finishOpenFiles();
-      if (changes.hasSequenceColumn()) {
-        try (var markers = MarkerWriter.createForKeys(definition, store, allocator, options)) {
-          writeMarkers(markers);
-          files.addAll(markers.finishFiles(vectors, timeMs));
-        }
-        context.index().prefetchFiles(files);
-      }
-      var unused = vectors.uploadVectors();
-      files.addAll(writer.finishFiles());
-    }
-    return files;
-  }
-
-  private void writeMarkers(MarkerWriter markers) {
-    for (int keyNumber = 0; keyNumber < changes.getKeys().getKeyCount(); keyNumber++) {
-      OptionalLong sequence = changes.getState(keyNumber).findDeleteSequence();
-      if (sequence.isPresent()) {
-        markers.writeMarker(changes.getKeys(), keyNumber, sequence.getAsLong());
-      }
-    }
+    TableReader reader = new TableReader(changes.getDefinition(), store, context.fileStores());
+    return new NewFileWriter(reader, store, allocator, context.writerOptions(), context.index())
+        .writeFiles(changes, vectors, timeMs);
   }
 }

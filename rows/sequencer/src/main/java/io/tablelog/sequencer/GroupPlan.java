@@ -2,7 +2,6 @@ package io.tablelog.sequencer;
 
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicate;
-import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.sequencer.index.KeySearch;
 import java.util.List;
@@ -23,12 +22,7 @@ final class GroupPlan {
     TableDefinition definition = transaction.getDefinition();
     this.members = List.copyOf(members);
     changes = new GroupChanges(definition, batches);
-    keyPredicate =
-        Predicates.or(
-            changes.getKeys().toPredicate(definition),
-            changes.hasSequenceColumn()
-                ? MarkerWriter.matchDigestFiles(definition)
-                : Predicates.alwaysFalse());
+    keyPredicate = changes.computeReadPredicate();
     search = context.index().startSearch(definition, changes.getKeys());
     files = new GroupFiles(context, changes, transaction.getFileAllocator());
   }

@@ -35,7 +35,7 @@ final class Modules {
           entry("rows/migration", List.of("rows/jobs")),
           entry("server/iceberg", List.of("rows/parquet")),
           entry("server", List.of("rows/maintenance", "rows/sequencer", "server/iceberg")),
-          entry("connectors/spark", List.of("rows/planner")),
+          entry("connectors/spark", List.of("rows/sequencer")),
           entry("connectors/flink", List.of("rows/jobs")),
           entry("cli", List.of("rows/data", "rows/migration", "server")),
           entry("testing/local-cluster", List.of("cli", "testing/simulator")),

@@ -3,6 +3,7 @@ package io.tablelog.spark.extension;
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.VersionedTable;
 import io.tablelog.spark.write.SchemaEvolution;
+import io.tablelog.spark.write.UpsertOptions;
 import io.tablelog.spark.write.WriteOptions;
 import io.tablelog.spark.write.WriteStatements;
 import java.util.List;
@@ -52,7 +53,8 @@ final class EvolveSchemas extends Rule<LogicalPlan> {
           .orElse(plan);
     } else if (EvolvingInserts.hasFlag(plan)
         || (WriteStatements.isByName(plan)
-            && WriteOptions.mergesSchema(WriteStatements.getOptions(plan)))) {
+            && WriteOptions.mergesSchema(WriteStatements.getOptions(plan))
+            && !UpsertOptions.isUpsert(WriteStatements.getOptions(plan)))) {
       return WriteStatements.findTarget(plan)
           .flatMap(Relations::resolveTablelogRelation)
           .map(target -> evolveForWrite(plan, target))

@@ -22,6 +22,7 @@ final class SessionRules {
         new RefuseStreamTimeTravel(),
         new CheckStatements(),
         new ResolveWriteTargets(),
+        new KeepUpsertColumns(),
         new SkipCommittedStatements(),
         new RestoreSourceCtes(),
         new EvolveSchemas(),
@@ -43,6 +44,7 @@ final class SessionRules {
     extensions.injectCheckRule(session -> RddReads::recordOrigin);
     // Spark 4.2 may bind the parameter of an IDENTIFIER clause after the hint rules.
     extensions.injectResolutionRule(session -> new ResolveWriteTargets());
+    extensions.injectResolutionRule(session -> new KeepUpsertColumns());
     extensions.injectResolutionRule(session -> new AlignAssignments());
     extensions.injectPlanNormalizationRule(RefreshStaleCaches::new);
     extensions.injectPlanNormalizationRule(session -> new UnifyTableVersions());

@@ -34,6 +34,9 @@ public interface VersionedTable {
   /** Returns this table at {@code version}, which Spark does not replace with a newer one. */
   Table pinVersion(TableVersion version);
 
+  /** Returns this table, pinned, as the target of a write whose columns Spark does not resolve. */
+  Table acceptAnySchema();
+
   /**
    * Applies {@link #pinVersion} to the table of {@code relation}. The result has an alias, because
    * Spark's transformations discard a node that equals the one that it replaces.

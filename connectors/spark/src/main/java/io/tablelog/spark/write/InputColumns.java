@@ -4,6 +4,7 @@ import com.google.common.collect.MoreCollectors;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.spark.convert.RowCondition;
+import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.convert.SparkSchemas;
 import io.tablelog.spark.session.TableVersion;
 import java.lang.reflect.InvocationTargetException;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
-import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.analysis.TableOutputResolver;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.BindReferences;
@@ -23,6 +23,7 @@ import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.If;
 import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.expressions.RaiseError;
 import org.apache.spark.sql.catalyst.expressions.package$;
 import org.apache.spark.sql.catalyst.optimizer.ReplaceExpressions;
@@ -46,7 +47,15 @@ public final class InputColumns {
    */
   public static LogicalPlan resolveColumns(
       TableVersion target, LogicalPlan input, boolean allowsAbsent) {
-    StructType expected = SparkSchemas.toSparkSchema(target.getSchema().getFields());
+    return resolveColumns(
+        target.table().getName(),
+        SparkSchemas.toSparkSchema(target.getSchema().getFields()),
+        input,
+        allowsAbsent);
+  }
+
+  private static LogicalPlan resolveColumns(
+      String tableName, StructType expected, LogicalPlan input, boolean allowsAbsent) {
     // The last parameter is a boolean in Spark 4.1 and an enumeration in 4.2.
     Method method =
         Arrays.stream(TableOutputResolver.class.getMethods())
@@ -58,7 +67,7 @@ public final class InputColumns {
       return (LogicalPlan)
           method.invoke(
               null,
-              target.table().getName(),
+              tableName,
               createAttributes(expected),
               input,
               true,
@@ -81,19 +90,37 @@ public final class InputColumns {
       return List.of();
     }
     Seq<Attribute> attributes = createAttributes(input);
-    if (!(ReplaceExpressions.apply(
-            resolveColumns(
-                target,
-                new LocalRelation(
-                    attributes,
-                    CollectionConverters.asScala(List.<InternalRow>of()).toSeq(),
-                    false,
-                    scala.Option.empty()),
-                true))
-        instanceof Project project)) {
+    return bindColumns(resolveColumns(target, createRelation(attributes), true), attributes);
+  }
+
+  /**
+   * Returns one expression over a row of {@code input} for each of {@code expected}, which the
+   * {@code selected} input columns must match.
+   */
+  static List<Expression> convertColumns(
+      String tableName, StructType expected, StructType selected, StructType input) {
+    Seq<Attribute> attributes = createAttributes(input);
+    List<String> selectedNames = List.of(selected.fieldNames());
+    Seq<NamedExpression> columns =
+        Seqs.collect(
+            Seqs.stream(attributes)
+                .filter(column -> selectedNames.contains(column.name()))
+                .map(NamedExpression.class::cast));
+    return bindColumns(
+        resolveColumns(
+            tableName, expected, new Project(columns, createRelation(attributes)), false),
+        attributes);
+  }
+
+  private static LogicalPlan createRelation(Seq<Attribute> attributes) {
+    return new LocalRelation(attributes, Seqs.of(), false, scala.Option.empty());
+  }
+
+  private static List<Expression> bindColumns(LogicalPlan resolved, Seq<Attribute> attributes) {
+    if (!(ReplaceExpressions.apply(resolved) instanceof Project project)) {
       return List.of();
     }
-    return CollectionConverters.asJava(project.projectList()).stream()
+    return Seqs.stream(project.projectList())
         .map(
             column ->
                 BindReferences.bindReference(

@@ -16,6 +16,7 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.jobs.StreamSchemas;
+import io.tablelog.sequencer.Sequencer;
 import io.tablelog.spark.option.OptionSet;
 import io.tablelog.spark.option.OptionSpec;
 import io.tablelog.spark.option.OptionValues;
@@ -26,6 +27,7 @@ import io.tablelog.spark.session.TableVersion;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
@@ -35,18 +37,21 @@ import org.apache.spark.sql.connector.write.streaming.StreamingDataWriterFactory
 import org.apache.spark.sql.connector.write.streaming.StreamingWrite;
 import org.apache.spark.sql.execution.streaming.runtime.MicroBatchExecution;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
+import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
 
 /** The streaming sink's write of one micro-batch. */
 final class MicroBatchWrite implements StreamingWrite {
   private static final OptionSet OPTIONS =
-      OptionSet.of(
-              "stream sink option",
-              BatchIds.WRITER_ID,
-              WriteOptions.MERGE_SCHEMA,
-              // Iceberg needs this for unsorted input. This sink sorts its input, so both values
-              // work.
-              OptionSpec.ofBoolean("fanout-enabled"))
+      UpsertOptions.addRefusals(
+              OptionSet.of(
+                  "stream sink option",
+                  BatchIds.WRITER_ID,
+                  WriteOptions.MERGE_SCHEMA,
+                  // Iceberg needs this for unsorted input. This sink sorts its input, so both
+                  // values
+                  // work.
+                  OptionSpec.ofBoolean("fanout-enabled")))
           .withOptions(WriteOptions.FILE_OPTIONS)
           .withSparkOptions("path", "checkpointLocation", "queryName")
           .withRemedy(
@@ -60,6 +65,11 @@ final class MicroBatchWrite implements StreamingWrite {
               "partitionOverwriteMode",
               "overwrite-mode");
 
+  private static final OptionSet UPSERT_OPTIONS =
+      OptionSet.of("upsert sink option", BatchIds.WRITER_ID, WriteOptions.MERGE_SCHEMA)
+          .withOptions(UpsertOptions.OPTIONS)
+          .withSparkOptions("path", "checkpointLocation", "queryName");
+
   private final StreamExecution query =
       StreamingQueries.findCurrentQuery()
           .filter(MicroBatchExecution.class::isInstance)
@@ -72,6 +82,7 @@ final class MicroBatchWrite implements StreamingWrite {
   private final Table table = sink.getTableVersion().table();
   private final LogicalWriteInfo info;
   private final OptionValues options;
+  private final boolean isUpsert;
   private final String operation;
   private final @Nullable Replacement replacement;
   private final Supplier<Optional<Committed>> originalCommit =
@@ -79,12 +90,16 @@ final class MicroBatchWrite implements StreamingWrite {
   private @Nullable StartedWrite started;
 
   private record StartedWrite(
-      TableVersion target, DriverCommit commit, Optional<Committed> duplicate) {}
+      StreamingDataWriterFactory writers,
+      BiFunction<WriterCommitMessage[], BatchId, Committed> committer,
+      Runnable releaseLease) {}
 
   MicroBatchWrite(LogicalWriteInfo info, String operation, @Nullable Replacement replacement) {
     this.info = info;
-    this.options = OPTIONS.parseOptions(info.options().asCaseSensitiveMap());
-    this.operation = "streaming " + operation;
+    this.isUpsert = operation.equals(Sequencer.OPERATION);
+    this.options =
+        (isUpsert ? UPSERT_OPTIONS : OPTIONS).parseOptions(info.options().asCaseSensitiveMap());
+    this.operation = isUpsert ? operation : "streaming " + operation;
     this.replacement = replacement;
   }
 
@@ -118,27 +133,53 @@ final class MicroBatchWrite implements StreamingWrite {
    */
   @Override
   public StreamingDataWriterFactory createStreamingWriterFactory(PhysicalWriteInfo physicalInfo) {
-    StartedWrite write = callInterruptibly(this::startWrite);
-    started = write;
-    return new TaskWriterFactory(
-        write.target().getFiles(),
-        write.commit().getFileAllocator(),
-        new WriteOptions(options).getFileLimits(),
-        InputColumns.createConversion(write.target(), info.schema()));
+    started =
+        callInterruptibly(
+            () -> {
+              // The checkpoint must be validated before mergeSchema changes the table.
+              var unused = originalCommit.get();
+              return isUpsert ? startUpsert(physicalInfo) : startFileWrite();
+            });
+    return started.writers();
   }
 
-  private StartedWrite startWrite() {
-    Optional<Committed> duplicate = originalCommit.get();
+  private TableVersion resolveTarget(StructType storedColumns) {
+    return run.resolveTarget(
+        () ->
+            WriteOptions.mergesSchema(info.options())
+                ? sink.mergeColumns(storedColumns)
+                : sink.getTableVersion());
+  }
+
+  private StartedWrite startUpsert(PhysicalWriteInfo physicalInfo) {
+    UpsertOptions upsert = new UpsertOptions(options);
     TableVersion target =
-        run.resolveTarget(
-            () ->
-                WriteOptions.mergesSchema(info.options())
-                    ? sink.mergeColumns(info.schema())
-                    : sink.getTableVersion());
+        resolveTarget(
+            upsert.selectStoredColumns(sink.getTableVersion().getSchema(), info.schema()));
+    UpsertCommit commit =
+        new UpsertCommit(target, upsert, info.schema(), ReadSet.findReads(target));
+    return new StartedWrite(
+        commit.createWriterFactory(physicalInfo),
+        (messages, batch) ->
+            commit.commitChanges(messages, Optional.of(batch), run.advancePredecessor(batch)),
+        commit::releaseLease);
+  }
+
+  private StartedWrite startFileWrite() {
+    TableVersion target = resolveTarget(info.schema());
     DriverCommit commit =
         new DriverCommit(target, operation, ReadSet.findReads(target), replacement);
     commit.setDefinitionCheck(createDefinitionCheck(target.getSchema()));
-    return new StartedWrite(target, commit, duplicate);
+    return new StartedWrite(
+        new TaskWriterFactory(
+            target.getFiles(),
+            commit.getFileAllocator(),
+            new WriteOptions(options).getFileLimits(),
+            InputColumns.createConversion(target, info.schema())),
+        (messages, batch) ->
+            commit.commitFiles(
+                PartitionedWrite.collectFiles(target.getFiles(), messages), Optional.of(batch)),
+        commit::releaseLease);
   }
 
   @Override
@@ -159,21 +200,17 @@ final class MicroBatchWrite implements StreamingWrite {
   }
 
   private Committed finishWrite(StartedWrite write, WriterCommitMessage[] messages) {
-    if (write.duplicate().isPresent()) {
-      write.commit().releaseLease();
-      CommitReports.reportCommit(table.getName(), write.duplicate().get());
-      return write.duplicate().get();
+    Optional<Committed> duplicate = originalCommit.get();
+    if (duplicate.isPresent()) {
+      write.releaseLease().run();
+      CommitReports.reportCommit(table.getName(), duplicate.get());
+      return duplicate.get();
     }
     BatchId batch = run.getBatchId(query);
     if (FirstReleaseSinks.allowsRollback(query) && !info.options().containsKey("writer-id")) {
       FirstReleaseSinks.fenceReplay(table, MicroBatch.of(query), batch.writerId());
     }
-    Committed committed =
-        write
-            .commit()
-            .commitFiles(
-                PartitionedWrite.collectFiles(write.target().getFiles(), messages),
-                Optional.of(batch));
+    Committed committed = write.committer().apply(messages, batch);
     if (committed.duplicate()) {
       KeepCommittedState.checkStoredState();
     }

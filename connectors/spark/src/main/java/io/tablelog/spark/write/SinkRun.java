@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Committed;
 import io.tablelog.client.CommittedBatch;
+import io.tablelog.client.PreviousBatch;
 import io.tablelog.client.Table;
 import io.tablelog.jobs.DefaultStream;
 import io.tablelog.spark.session.TableVersion;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class SinkRun {
   private @Nullable String writerId;
   private @Nullable TableVersion target;
+  private PreviousBatch previousBatch = PreviousBatch.NONE;
   private volatile Map<String, String> metrics = Map.of();
 
   /** A table as the sink of a query. Spark keeps one such object for the whole run. */
@@ -69,7 +71,7 @@ public final class SinkRun {
     Optional<SinkWriter> formerWriter = Optional.empty();
     // The complete mode replaces all rows, so a new checkpoint cannot add its input twice.
     boolean startsAppending =
-        !hasWriterId && batch.epoch() == 0 && query.outputMode().equals(OutputMode.Append());
+        !hasWriterId && batch.epoch() == 0 && !query.outputMode().equals(OutputMode.Complete());
     if (requestedId.isPresent() ? !requestedId.get().equals(writer.getId()) : startsAppending) {
       Optional<Committed> duplicate = finishWriter(writer, batch);
       if (duplicate.isPresent()) {
@@ -100,6 +102,11 @@ public final class SinkRun {
       SinkCheckpoint.FILE.writeContent(query, writer.start(), /* overwrites= */ stored.isPresent());
     }
     writerId = writer.getId();
+    previousBatch =
+        writer
+            .lastBatch()
+            .map(commit -> PreviousBatch.of(commit.batch()))
+            .orElse(PreviousBatch.NONE);
     return duplicate;
   }
 
@@ -118,6 +125,15 @@ public final class SinkRun {
 
   BatchId getBatchId(StreamExecution query) {
     return MicroBatch.of(query).getBatchId(requireNonNull(writerId));
+  }
+
+  /**
+   * Returns the writer's batch before {@code batch}. The run ends if {@code batch} does not commit.
+   */
+  PreviousBatch advancePredecessor(BatchId batch) {
+    PreviousBatch predecessor = previousBatch;
+    previousBatch = PreviousBatch.of(batch);
+    return predecessor;
   }
 
   void recordCommit(Committed committed) {

@@ -55,15 +55,16 @@ public final class WriteOptions {
           OptionSpec.ofChoice("write-format", "parquet"));
 
   private static final OptionSet OPTIONS =
-      OptionSet.of(
-              "write option",
-              REPLACE_WHERE,
-              OVERWRITE_MODE,
-              MERGE_SCHEMA,
-              OVERWRITE_SCHEMA,
-              ReadVersions.OPTION,
-              BatchIds.NO_BATCH_ID,
-              OptionSpec.ofChoice("isolation-level", "serializable"))
+      UpsertOptions.addRefusals(
+              OptionSet.of(
+                  "write option",
+                  REPLACE_WHERE,
+                  OVERWRITE_MODE,
+                  MERGE_SCHEMA,
+                  OVERWRITE_SCHEMA,
+                  ReadVersions.OPTION,
+                  BatchIds.NO_BATCH_ID,
+                  OptionSpec.ofChoice("isolation-level", "serializable")))
           .withOptions(FILE_OPTIONS)
           .withOptions(BatchIds.OPTIONS)
           .withSparkOptions("path", "comment", SupportsV1OverwriteWithSaveAsTable.OPTION_NAME)
@@ -122,7 +123,7 @@ public final class WriteOptions {
     return findFlag(input, OVERWRITE_SCHEMA).orElse(false);
   }
 
-  private static Optional<Boolean> findFlag(Map<String, String> input, OptionSpec<Boolean> option) {
+  static Optional<Boolean> findFlag(Map<String, String> input, OptionSpec<Boolean> option) {
     return input.entrySet().stream()
         .filter(entry -> option.matchesKey(entry.getKey()))
         .findFirst()

@@ -2,6 +2,7 @@ package io.tablelog.spark.write;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tablelog.sequencer.Sequencer;
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.StreamingQueries;
 import java.util.List;
@@ -60,10 +61,11 @@ public final class WriteStatements {
   }
 
   public static String getOperation(LogicalPlan write) {
-    return write instanceof AppendData
-            || (write instanceof InsertIntoStatement insert && !insert.overwrite())
-        ? "append"
-        : "overwrite";
+    if (write instanceof AppendData
+        || (write instanceof InsertIntoStatement insert && !insert.overwrite())) {
+      return UpsertOptions.isUpsert(getOptions(write)) ? Sequencer.OPERATION : "append";
+    }
+    return "overwrite";
   }
 
   /** Returns whether {@code node} is a write that matches columns by name. */
@@ -100,7 +102,7 @@ public final class WriteStatements {
   }
 
   /** Returns the writes of a statement in the order in which they run. */
-  static List<LogicalPlan> listWrites(LogicalPlan statement) {
+  public static List<LogicalPlan> listWrites(LogicalPlan statement) {
     return StreamingQueries.listNodes(statement)
         .filter(node -> findTarget(node).isPresent())
         .toList();

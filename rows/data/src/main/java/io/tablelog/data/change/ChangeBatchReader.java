@@ -2,7 +2,6 @@ package io.tablelog.data.change;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.base.Ascii;
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;
@@ -25,6 +24,7 @@ import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.sequencer.ChangeBatch;
 import io.tablelog.sequencer.ChangeBatchBuilder;
 import io.tablelog.sequencer.ChangeBatchJob;
+import io.tablelog.sequencer.OperationCodes;
 import io.tablelog.storage.MemoryObjectStore;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -32,17 +32,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Converts the rows of a {@link RowSource}, in their order, to a change batch. */
 public final class ChangeBatchReader {
-  private static final Set<String> DELETE_CODES = Set.of("d", "delete");
-  private static final Set<String> UPSERT_CODES =
-      Set.of("", "c", "i", "r", "u", "insert", "update", "upsert");
+
   private static final InputOptions PARQUET_OPTIONS =
       new InputOptions("parquet", "", "", "", "", "", 0, false);
 
@@ -192,12 +188,6 @@ public final class ChangeBatchReader {
     }
     String name = inputSchema.getFields().get(operationIndex).name();
     checkArgument(namedColumns.get(operationIndex), "The operation column '%s' is missing", name);
-    String code = Ascii.toLowerCase(Objects.toString(row[operationIndex], "").strip());
-    if (!DELETE_CODES.contains(code) && !UPSERT_CODES.contains(code)) {
-      throw new IllegalArgumentException(
-          "Column '%s' has the operation '%s'; expected d or delete, or for an upsert c, i, r, u, insert, update, upsert or null"
-              .formatted(name, Ascii.truncate(code, 40, "...")));
-    }
-    return DELETE_CODES.contains(code);
+    return OperationCodes.isDelete(name, row[operationIndex]);
   }
 }

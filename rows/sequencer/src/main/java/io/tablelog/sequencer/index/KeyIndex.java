@@ -14,6 +14,7 @@ import io.tablelog.parquet.store.Transfers;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,6 +23,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * Finds rows by primary key. The key columns of the data files are the index: this class caches
@@ -43,16 +45,38 @@ public final class KeyIndex {
   /** Evicting what the last searches used would miss on every segment of a cyclic working set. */
   private static final int PROTECTED_SEARCH_COUNT = 4;
 
-  private final Table table;
+  private final Supplier<TableDefinition> currentDefinition;
+  private final ObjectStore tableStore;
+  private final InstantSource clock;
   private final FileStores fileStores;
   private final IndexMemory memory;
   private final Map<String, IndexedFile> filesByPath = new ConcurrentHashMap<>();
   private final AtomicLong searchCount = new AtomicLong();
 
   public KeyIndex(Table table, FileStores fileStores, IndexMemory memory) {
-    this.table = table;
+    this(table::getDefinition, table.getObjectStore(), table.getClock(), fileStores, memory);
+  }
+
+  private KeyIndex(
+      Supplier<TableDefinition> currentDefinition,
+      ObjectStore tableStore,
+      InstantSource clock,
+      FileStores fileStores,
+      IndexMemory memory) {
+    this.currentDefinition = currentDefinition;
+    this.tableStore = tableStore;
+    this.clock = clock;
     this.fileStores = fileStores;
     this.memory = memory;
+  }
+
+  /**
+   * Returns an index that caches no keys, for a process that has no connection to the table's log.
+   */
+  public static KeyIndex createUncached(
+      TableDefinition definition, ObjectStore tableStore, FileStores fileStores) {
+    return new KeyIndex(
+        () -> definition, tableStore, InstantSource.system(), fileStores, new IndexMemory(0));
   }
 
   /** Returns a search for {@code keys}, which have the key columns of {@code definition}. */
@@ -68,7 +92,7 @@ public final class KeyIndex {
     filesByPath.values().removeIf(IndexedFile::isEvicted);
     return new KeySearch(
         this,
-        new TableReader(definition, table.getObjectStore(), fileStores),
+        new TableReader(definition, tableStore, fileStores),
         keys,
         searchNumber,
         SEARCH_THREADS);
@@ -78,15 +102,13 @@ public final class KeyIndex {
   public void prefetchFiles(List<DataFile> files) {
     for (DataFile file : files) {
       startLoad(
-          file,
-          new TableReader(table.getDefinition(), table.getObjectStore(), fileStores),
-          PREFETCH_THREADS);
+          file, new TableReader(currentDefinition.get(), tableStore, fileStores), PREFETCH_THREADS);
     }
   }
 
   /** Like {@link #prefetchFiles}, for a file whose bytes are {@code content}. */
   public void addFile(TableDefinition definition, DataFile file, byte[] content) {
-    ObjectStore store = new MemoryObjectStore(table.getClock());
+    ObjectStore store = new MemoryObjectStore(clock);
     Transfers.awaitResult(store.putObject(file.getPhysicalPath(), content));
     startLoad(file, new TableReader(definition, store, fileStores), SEARCH_THREADS);
   }

@@ -1,0 +1,96 @@
+package io.tablelog.spark.upsert;
+
+import com.google.common.primitives.Ints;
+import io.tablelog.parquet.store.Transfers;
+import io.tablelog.sequencer.ChangeShard;
+import io.tablelog.sequencer.ShardedCommit;
+import io.tablelog.spark.session.TableFiles;
+import java.io.Serializable;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.api.java.function.FlatMapFunction;
+import org.apache.spark.sql.Column;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.functions;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.util.Utils;
+
+/**
+ * The changes of a batch, shuffled by ranges of their keys. In a table that is sorted by its key,
+ * each task then reads only its own range. Later rounds reuse the shuffle's output.
+ */
+public final class SparkShards implements ShardedCommit.Shards {
+  private final TableFiles table;
+  private final ChangeLayout layout;
+  private final JavaRDD<InternalRow> rows;
+
+  public SparkShards(
+      TableFiles table, ChangeLayout layout, List<ChangeChunk> chunks, int shardCount) {
+    this.table = table;
+    this.layout = layout;
+    SparkSession session = SparkSession.active();
+    // A session may use Kryo for RDD elements, which cannot restore records.
+    JavaRDD<InternalRow> input =
+        JavaSparkContext.fromSparkContext(session.sparkContext())
+            .parallelize(
+                chunks.stream().map(Utils::serialize).toList(),
+                Math.max(1, Math.min(chunks.size(), shardCount)))
+            .flatMap(
+                chunk ->
+                    Transfers.awaitResult(
+                        SparkShards.<ChangeChunk>decodeObject(chunk)
+                            .readRows(table.getObjectStore(), layout.getFieldCount())));
+    StructType rowType = layout.getRowType();
+    Column[] keys =
+        layout.listKeyOrdinals().stream()
+            .map(ordinal -> functions.col(rowType.fieldNames()[ordinal]))
+            .toArray(Column[]::new);
+    rows =
+        session
+            .internalCreateDataFrame(input.rdd(), rowType, false)
+            .repartitionByRange(shardCount, keys)
+            .queryExecution()
+            .toRdd()
+            .toJavaRDD();
+  }
+
+  @Override
+  public int getShardCount() {
+    return rows.getNumPartitions();
+  }
+
+  @Override
+  public <T extends Serializable> List<T> runTasks(
+      List<Integer> shardIndexes, ShardedCommit.Task<T> task) {
+    return Arrays.stream(
+            rows.mapPartitions(new ShardFunction(table, layout, task))
+                .collectPartitions(Ints.toArray(shardIndexes)))
+        .map(results -> SparkShards.<T>decodeObject(results.get(0)))
+        .toList();
+  }
+
+  private record ShardFunction(TableFiles table, ChangeLayout layout, ShardedCommit.Task<?> task)
+      implements FlatMapFunction<Iterator<InternalRow>, byte[]> {
+    @Override
+    public Iterator<byte[]> call(Iterator<InternalRow> changes) {
+      ChangeReducer reducer = new ChangeReducer(layout);
+      changes.forEachRemaining(reducer::addChange);
+      ChangeShard shard =
+          new ChangeShard(
+              reducer.buildBatch(),
+              table.getObjectStore(),
+              table.storage().getStores(),
+              TableFiles.getWriterOptions());
+      return List.of(Utils.serialize(task.computeResult(shard))).iterator();
+    }
+  }
+
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  private static <T> T decodeObject(byte[] bytes) {
+    return Utils.deserialize(bytes, SparkShards.class.getClassLoader());
+  }
+}

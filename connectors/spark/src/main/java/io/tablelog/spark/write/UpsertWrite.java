@@ -1,0 +1,126 @@
+package io.tablelog.spark.write;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.tablelog.spark.session.Interrupts.callInterruptibly;
+
+import io.tablelog.client.BatchId;
+import io.tablelog.client.CommittedBatch;
+import io.tablelog.client.PreviousBatch;
+import io.tablelog.sequencer.Sequencer;
+import io.tablelog.spark.option.OptionSet;
+import io.tablelog.spark.read.ReadSet;
+import io.tablelog.spark.read.ReadVersions;
+import io.tablelog.spark.session.TableVersion;
+import java.util.Optional;
+import org.apache.spark.sql.connector.catalog.SupportsV1OverwriteWithSaveAsTable;
+import org.apache.spark.sql.connector.write.BatchWrite;
+import org.apache.spark.sql.connector.write.DataWriterFactory;
+import org.apache.spark.sql.connector.write.LogicalWriteInfo;
+import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
+import org.apache.spark.sql.connector.write.SupportsTruncate;
+import org.apache.spark.sql.connector.write.Write;
+import org.apache.spark.sql.connector.write.WriteBuilder;
+import org.apache.spark.sql.connector.write.WriterCommitMessage;
+import org.apache.spark.sql.connector.write.streaming.StreamingWrite;
+import org.apache.spark.sql.internal.connector.SupportsStreamingUpdateAsAppend;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A batch write, or one micro-batch of a streaming write, whose rows are changes by primary key.
+ */
+public final class UpsertWrite
+    implements Write, SupportsStreamingUpdateAsAppend, SupportsTruncate, RetryableWrite {
+  private static final OptionSet OPTIONS =
+      OptionSet.of("upsert option", ReadVersions.OPTION, BatchIds.NO_BATCH_ID)
+          .withOptions(UpsertOptions.OPTIONS)
+          .withOptions(BatchIds.OPTIONS)
+          .withSparkOptions("path", SupportsV1OverwriteWithSaveAsTable.OPTION_NAME)
+          .withRemedy("run ALTER TABLE first", "mergeSchema");
+
+  private final TableVersion target;
+  private final LogicalWriteInfo info;
+
+  public UpsertWrite(TableVersion target, LogicalWriteInfo info) {
+    this.target = target;
+    this.info = info;
+  }
+
+  @Override
+  public Write build() {
+    return this;
+  }
+
+  @Override
+  public WriteBuilder truncate() {
+    throw new IllegalArgumentException(
+        "The option upsert=true cannot replace all rows; use the append or update output mode");
+  }
+
+  @Override
+  public String description() {
+    return Sequencer.OPERATION + " " + target.table().getName();
+  }
+
+  @Override
+  public StreamingWrite toStreaming() {
+    return new MicroBatchWrite(info, Sequencer.OPERATION, null);
+  }
+
+  @Override
+  public BatchWrite toBatch() {
+    UpsertOptions options =
+        new UpsertOptions(OPTIONS.parseOptions(info.options().asCaseSensitiveMap()));
+    Optional<BatchId> batch = BatchIds.takeBatchId(info.options());
+    ReplayChecks.checkNewWrite(target.table().getCatalog(), target.table().getName(), batch);
+    PreviousBatch previous = callInterruptibly(() -> batch.map(this::findPredecessor)).orElse(null);
+    ReadSet reads = ReadSet.findReads(target, info.options(), /* removesRows= */ true);
+    return new ChangeBatchWrite(
+        new UpsertCommit(target, options, info.schema(), reads), batch, previous);
+  }
+
+  /** Batch numbers may have gaps, but a batch must not overwrite the changes of a higher one. */
+  private PreviousBatch findPredecessor(BatchId batch) {
+    Optional<BatchId> last =
+        target.table().findLastBatch(batch.writerId()).map(CommittedBatch::batch);
+    if (last.isEmpty()) {
+      return PreviousBatch.NONE;
+    }
+    checkState(
+        last.get().batchNumber() <= batch.batchNumber()
+            || target.table().findBatch(batch).isPresent(),
+        "Cannot upsert batch %s of writerId=%s, because it could overwrite the changes of the committed batch %s; use a higher batch-number or another writer-id",
+        batch.batchNumber(),
+        batch.writerId(),
+        last.get().batchNumber());
+    return PreviousBatch.of(last.get());
+  }
+
+  @Override
+  public Optional<Runnable> planRerun() {
+    return RetryableWrite.planRerun(target, info.options(), Sequencer.OPERATION);
+  }
+
+  private record ChangeBatchWrite(
+      UpsertCommit upsert, Optional<BatchId> batch, @Nullable PreviousBatch previous)
+      implements BatchWrite {
+    @Override
+    public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo physicalInfo) {
+      return upsert.createWriterFactory(physicalInfo);
+    }
+
+    @Override
+    public boolean useCommitCoordinator() {
+      return false;
+    }
+
+    @Override
+    public void commit(WriterCommitMessage[] messages) {
+      if (upsert.commitChanges(messages, batch, previous).duplicate()) {
+        KeepCommittedState.checkStoredState();
+      }
+    }
+
+    @Override
+    public void abort(WriterCommitMessage[] messages) {}
+  }
+}

@@ -1,0 +1,69 @@
+package io.tablelog.sequencer;
+
+import io.tablelog.client.FileAllocator;
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.parquet.deletion.DeletionVectorWriter;
+import io.tablelog.parquet.read.TableReader;
+import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.store.Transfers;
+import io.tablelog.parquet.write.WriterOptions;
+import io.tablelog.sequencer.index.KeyIndex;
+import io.tablelog.storage.ObjectStore;
+import java.io.Serializable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The changes of some keys of a {@link ShardedCommit}, in the process that runs their task.
+ * Internal to Tablelog's modules.
+ *
+ * @param store the store whose root is the table's
+ */
+public record ChangeShard(
+    ChangeBatch changes, ObjectStore store, FileStores fileStores, WriterOptions writerOptions) {
+
+  /** The uploaded rows and markers of a shard, and the positions that it deletes. */
+  record Output(List<DataFile> newFiles, Map<String, RoaringBitmap> positionsByPath)
+      implements Serializable {}
+
+  Predicate computePredicate(TableDefinition definition) {
+    return bindChanges(definition).computeReadPredicate();
+  }
+
+  /**
+   * Applies the changes to {@code files}, which include all that match {@link #computePredicate}.
+   */
+  Output applyChanges(
+      TableDefinition definition, List<DataFile> files, FileAllocator allocator, long timeMs) {
+    GroupChanges group = bindChanges(definition);
+    BoundPredicate predicate = group.computeReadPredicate().bindToSchema(definition.getSchema());
+    TableReader reader = new TableReader(definition, store, fileStores);
+    KeyIndex index = KeyIndex.createUncached(definition, store, fileStores);
+    group.resetStates(
+        index
+            .startSearch(definition, group.getKeys())
+            .findRows(files.stream().filter(predicate::mayMatch).toList()));
+    group.applyBatch(0);
+    DeletionVectorWriter markerVectors =
+        new DeletionVectorWriter(store, allocator::allocateVectorPath);
+    List<DataFile> newFiles =
+        new NewFileWriter(reader, store, allocator, writerOptions, index)
+            .writeFiles(group, markerVectors, timeMs);
+    Transfers.awaitResult(markerVectors.uploadVectors());
+    Map<String, RoaringBitmap> positionsByPath = new HashMap<>();
+    group
+        .computeDeletions()
+        .forEach(
+            (file, deletion) -> positionsByPath.put(file.getPhysicalPath(), deletion.additional()));
+    return new Output(newFiles, positionsByPath);
+  }
+
+  private GroupChanges bindChanges(TableDefinition definition) {
+    return new GroupChanges(definition, List.of(changes.bindToDefinition(definition)));
+  }
+}

@@ -1,0 +1,216 @@
+package io.tablelog.sequencer;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import io.tablelog.client.BatchGroups;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.Committed;
+import io.tablelog.client.FileAllocator;
+import io.tablelog.client.GroupRefusedException;
+import io.tablelog.client.GroupedBatch;
+import io.tablelog.client.PreviousBatch;
+import io.tablelog.client.Table;
+import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.service.TableService;
+import io.tablelog.parquet.deletion.DeletedPositions;
+import io.tablelog.parquet.deletion.DeletionVectorReader;
+import io.tablelog.parquet.deletion.DeletionVectorWriter;
+import io.tablelog.parquet.store.TaskUploads;
+import io.tablelog.parquet.store.Transfers;
+import java.io.Serializable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Commits one change batch whose keys an engine has divided among tasks. The tasks find the old
+ * rows and write the new ones, so this process holds only deleted positions. Internal to Tablelog's
+ * modules.
+ */
+public final class ShardedCommit {
+  /** A table's servers take a batch of up to this many changes, which therefore needs no shards. */
+  public static final int MAX_SERVED_CHANGE_COUNT = ChangeBatchRouter.MAX_SERVED_CHANGE_COUNT;
+
+  private static final int MAX_ROUND_COUNT = 6;
+  private static final int RESERVED_ROUND_COUNT = 3;
+  private static final Duration MIN_RESERVATION = Duration.ofSeconds(5);
+
+  /** The work for one shard. It may run several times. */
+  public interface Task<T extends Serializable> extends Serializable {
+    T computeResult(ChangeShard shard);
+  }
+
+  /** Shards with disjoint keys, whose changes are the same in every call. */
+  public interface Shards {
+    int getShardCount();
+
+    /** Returns one result for each of {@code shardIndexes}, in their order. */
+    <T extends Serializable> List<T> runTasks(List<Integer> shardIndexes, Task<T> task);
+  }
+
+  private final Table table;
+  private final Transaction transaction;
+  private final Shards shards;
+  private final List<Integer> shardIndexes;
+  private final Map<Integer, ChangeShard.Output> outputs = new TreeMap<>();
+
+  /** The definition and the files that {@link #outputs} were computed for. */
+  private @Nullable TableDefinition appliedDefinition;
+
+  private Set<DataFile> appliedFiles = Set.of();
+
+  private List<Predicate> predicates = List.of();
+
+  /** The caller closes {@code transaction}. */
+  public ShardedCommit(Table table, Transaction transaction, Shards shards) {
+    this.table = table;
+    this.transaction = transaction;
+    this.shards = shards;
+    this.shardIndexes = IntStream.range(0, shards.getShardCount()).boxed().toList();
+    transaction.setOperation(Sequencer.OPERATION);
+  }
+
+  /**
+   * Has the outcomes of {@link KeyedTable#commitBatch}. After a conflict, it reserves its keys and
+   * runs the affected shards again.
+   *
+   * @param batch null for a commit without a batch id
+   * @param checkInput throws if the changes depend on rows of the table that have changed
+   */
+  public Committed commitBatch(
+      @Nullable BatchId batch, @Nullable PreviousBatch previous, Runnable checkInput) {
+    GroupedBatch member =
+        GroupedBatch.of(batch == null ? KeyedTable.generateBatchId() : batch, Sequencer.OPERATION);
+    Duration longestRound = Duration.ZERO;
+    for (int roundCount = 1; ; roundCount++) {
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      GroupEdits edits = runRound();
+      longestRound = Comparators.max(longestRound, stopwatch.elapsed());
+      transaction.removeFiles(edits.removed());
+      transaction.addFiles(edits.added());
+      try {
+        return sendCommit(previous == null ? member : member.withPredecessor(previous));
+      } catch (CommitConflictException conflict) {
+        if (roundCount == MAX_ROUND_COUNT) {
+          throw conflict;
+        }
+        transaction.cancelRemovals(edits.removed());
+        transaction.cancelAdditions(edits.added());
+        reserveKeys(longestRound, /* delaysAppends= */ roundCount > 1);
+        transaction.advanceReadVersion();
+        checkInput.run();
+      }
+    }
+  }
+
+  private Committed sendCommit(GroupedBatch member) {
+    try {
+      return BatchGroups.awaitCommit(transaction.getAsync().commitGroup(List.of(member)));
+    } catch (GroupRefusedException refusal) {
+      Committed original = refusal.getDuplicates().get(0);
+      if (original == null) {
+        throw refusal.getFailures().getOrDefault(0, refusal);
+      }
+      return original;
+    }
+  }
+
+  private void reserveKeys(Duration roundDuration, boolean delaysAppends) {
+    Duration duration =
+        Comparators.min(
+            Comparators.max(MIN_RESERVATION, roundDuration.multipliedBy(RESERVED_ROUND_COUNT)),
+            TableService.MAX_RESERVATION);
+    transaction.reserveRewrites(Predicates.or(predicates), duration);
+    if (delaysAppends) {
+      transaction.reserveRows(Predicates.or(predicates), duration);
+    }
+  }
+
+  private GroupEdits runRound() {
+    TableDefinition definition = transaction.getDefinition();
+    if (!definition.equals(appliedDefinition)) {
+      predicates = shards.runTasks(shardIndexes, shard -> shard.computePredicate(definition));
+      outputs.clear();
+      appliedDefinition = definition;
+      transaction.setDefinitionCheck(GroupChanges.requireDefinition(definition));
+    }
+    List<DataFile> files = List.copyOf(transaction.scanFiles(Predicates.or(predicates)));
+    // Unlike equality, the order of files distinguishes their row ids.
+    Set<DataFile> sortedFiles = ImmutableSortedSet.copyOf(files);
+    List<DataFile> changedFiles = List.copyOf(Sets.symmetricDifference(appliedFiles, sortedFiles));
+    appliedFiles = sortedFiles;
+    outputs
+        .keySet()
+        .removeIf(
+            index ->
+                changedFiles.stream()
+                    .anyMatch(
+                        predicates.get(index).bindToSchema(definition.getSchema())::mayMatch));
+    List<Integer> pending =
+        shardIndexes.stream().filter(index -> !outputs.containsKey(index)).toList();
+    FileAllocator allocator = transaction.getFileAllocator();
+    long timeMs = table.getClock().millis();
+    List<ChangeShard.Output> results =
+        shards.runTasks(pending, shard -> shard.applyChanges(definition, files, allocator, timeMs));
+    TaskUploads.checkUploads(
+        table.getObjectStore(), Lists.transform(results, ChangeShard.Output::newFiles));
+    Streams.forEachPair(pending.stream(), results.stream(), outputs::put);
+    return uploadVectors(files, timeMs);
+  }
+
+  /** Combines the outputs, several of which may delete rows of one file. */
+  private GroupEdits uploadVectors(List<DataFile> files, long timeMs) {
+    List<DataFile> added = new ArrayList<>();
+    Map<String, RoaringBitmap> positionsByPath = new HashMap<>();
+    for (ChangeShard.Output output : outputs.values()) {
+      added.addAll(output.newFiles());
+      output
+          .positionsByPath()
+          .forEach(
+              (path, positions) ->
+                  positionsByPath
+                      .computeIfAbsent(path, unused -> new RoaringBitmap())
+                      .or(positions));
+    }
+    List<DataFile> removed =
+        files.stream().filter(file -> positionsByPath.containsKey(file.getPhysicalPath())).toList();
+    Iterator<DeletedPositions> vectors =
+        Transfers.awaitResult(
+                new DeletionVectorReader(table.getObjectStore())
+                    .readPositions(removed, file -> List.of()))
+            .iterator();
+    var writer =
+        new DeletionVectorWriter(
+            table.getObjectStore(), transaction.getFileAllocator()::allocateVectorPath);
+    for (DataFile file : removed) {
+      DeletedPositions current = vectors.next();
+      RoaringBitmap additional = requireNonNull(positionsByPath.get(file.getPhysicalPath()));
+      if (additional.getLongCardinality() < file.getLiveRowCount()) {
+        added.add(
+            file.withDeletionVector(
+                writer.extendVector(file, current, additional, timeMs).vector()));
+      }
+    }
+    Transfers.awaitResult(writer.uploadVectors());
+    return new GroupEdits(removed, added);
+  }
+}
