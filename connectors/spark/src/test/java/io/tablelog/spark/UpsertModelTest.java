@@ -145,6 +145,7 @@ class UpsertModelTest extends SparkFixture {
     VoidFunction2<Dataset<Row>, Long> upsertRows =
         (rows, number) ->
             rows.writeTo("t").options(options).option("batch-number", number).append();
+
     if (writerId.equals("batch")) {
       return () -> {
         upsertRows.call(spark.sql(values).drop(omitted), (long) step);

@@ -94,7 +94,7 @@ class UpsertTest extends SparkFixture {
         UPSERT.formatted("") + "(tag, id) VALUES ('list', 1)",
         "WITH s AS (SELECT 21 N, 2 id) " + UPSERT.formatted("") + "BY NAME SELECT * FROM s",
         UPSERT.formatted("") + "VALUES (4, 'position', 40)",
-        UPSERT.formatted(", 'operation-column' = 'op'") + "(op, id) VALUES ('D', 3)");
+        UPSERT.formatted(", 'operation-column' = 'op'") + "BY NAME SELECT 'D' op, 3 id");
     assertRows("1,list,10", "2,b,21", "4,position,40");
     spark.sql("SELECT 1 id, NULL n").write().option("upsert", true).mode("append").saveAsTable("t");
     spark
@@ -140,13 +140,13 @@ class UpsertTest extends SparkFixture {
             "lacks the key or sequence column 'id'",
             UPSERT.formatted("") + "(id) VALUES (NULL)",
             "needs a value for the key",
-            UPSERT.formatted("") + "(id, op) VALUES (1, 'd')",
+            UPSERT.formatted("") + "BY NAME SELECT 1 id, 'd' op",
             "`op`",
             UPSERT.formatted(", 'order-column' = 'n'") + "VALUES (1, 'a', NULL)",
             "order column 'n'",
             withOperation + "(id) VALUES (1)",
             "operation-column=op must name",
-            withOperation + "(id, op) VALUES (1, 'x')",
+            withOperation + "BY NAME SELECT 1 id, 'x' op",
             "has the operation 'x'")
         .forEach(
             (statement, expected) ->
@@ -217,6 +217,11 @@ class UpsertTest extends SparkFixture {
     upsertRows(increment);
     upsertRows("SELECT * FROM t WHERE id = 99", "writer-id", "w", "batch-number", "0");
     assertRows("1,a,101", "2,b,20", "3,c,30");
+
+    Dataset<Row> checkpointed = spark.table("t").localCheckpoint();
+    catalog.loadTable("t").restoreVersion(2);
+    assertThatThrownBy(() -> checkpointed.writeTo("t").option("upsert", true).append())
+        .isInstanceOf(CommitConflictException.class);
   }
 
   /**

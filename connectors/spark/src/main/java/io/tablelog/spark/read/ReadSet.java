@@ -77,21 +77,27 @@ public final class ReadSet {
 
   /** Returns the reads of the SQL execution that runs on this thread. */
   public static ReadSet findReads(TableVersion target) {
-    return addStatement(createEmpty(target));
+    return addStatement(createEmpty(target), /* isOverwrite= */ false);
   }
 
   /** Like {@link #findReads(TableVersion)}, with those of {@link #findDeclaredReads}. */
   public static ReadSet findReads(
       TableVersion target, Map<String, String> options, boolean removesRows) {
-    return addStatement(findDeclaredReads(target, options, removesRows));
+    return addStatement(findDeclaredReads(target, options, removesRows), removesRows);
   }
 
-  private static ReadSet addStatement(ReadSet reads) {
+  /** Returns the reads of a running upsert, which validates the same ones as a row change. */
+  public static ReadSet findUpsertReads(TableVersion target, Map<String, String> options) {
+    return addStatement(
+        findDeclaredReads(target, options, /* removesRows= */ true), /* isOverwrite= */ false);
+  }
+
+  private static ReadSet addStatement(ReadSet reads, boolean isOverwrite) {
     QueryExecution statement =
         SQLExecution.getQueryExecution(DriverResources.getCurrent().getExecutionId());
     findForeachBatchQuery().ifPresent(reads::addMicroBatch);
     reads.addPlan(statement.optimizedPlan());
-    if (reads.removesRows) {
+    if (isOverwrite) {
       CollectedReads.findReads(reads.target)
           .map(CollectedReads::beginOverwrite)
           .filter(unused -> new PlanInputs(statement.optimizedPlan()).hasDriverRows())

@@ -73,7 +73,7 @@ public final class UpsertWrite
     Optional<BatchId> batch = BatchIds.takeBatchId(info.options());
     ReplayChecks.checkNewWrite(target.table().getCatalog(), target.table().getName(), batch);
     PreviousBatch previous = callInterruptibly(() -> batch.map(this::findPredecessor)).orElse(null);
-    ReadSet reads = ReadSet.findReads(target, info.options(), /* removesRows= */ true);
+    ReadSet reads = ReadSet.findUpsertReads(target, info.options());
     return new ChangeBatchWrite(
         new UpsertCommit(target, options, info.schema(), reads), batch, previous);
   }

@@ -34,7 +34,11 @@ public final class StreamJob {
               .options(writer.equals(DEFAULT_WRITER) ? Map.of() : Map.of("writer-id", writer))
               .toTable("events"));
     }
-    while (!Files.exists(Path.of("end-of-input"))) {
+    exitAfterInput(spark, queries);
+}
+
+static void exitAfterInput(SparkSession spark, List<StreamingQuery> queries) throws Exception {
+while (!Files.exists(Path.of("end-of-input"))) {
       spark.streams().awaitAnyTermination(200);
     }
     queries.forEach(StreamingQuery::processAllAvailable);

@@ -1,0 +1,113 @@
+package io.tablelog.connectorfaults;
+
+import io.tablelog.client.Table;
+import org.junit.jupiter.api.io.CleanupMode;
+import com.fasterxml.jackson.databind.JsonNode;
+import org.junit.jupiter.api.Test;
+import io.tablelog.cli.cluster.ClusterSettings;
+import java.util.stream.LongStream;
+import io.tablelog.client.Catalog;
+import io.tablelog.data.DataEngine;
+import io.tablelog.cli.cluster.NodeRole;
+import java.time.Duration;
+import java.util.Random;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.concurrent.CountDownLatch;
+import java.nio.file.Path;
+import io.tablelog.client.BatchId;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Streams;
+import java.util.List;
+import io.tablelog.cli.cluster.LocalCluster;
+import io.tablelog.core.schema.TableDefinition;
+import java.util.concurrent.TimeUnit;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+
+/** Kills and pauses the drivers and executors of two streams that upsert the same keys, and the servers. */
+@EnabledIfSystemProperty(named = "faults.long", matches = "true")
+class SparkUpsertFaultsIT {
+  private static final int KEY_COUNT = 1000;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void commitsEachMicroBatchOnceAndInOrder() throws Exception {
+    ClusterSettings settings =
+        new ClusterSettings(1, 2, "s3-standard", List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"), List.of());
+    try (LocalCluster cluster = LocalCluster.startCluster(directory.resolve("cluster"), settings);
+        Catalog catalog =
+            Catalog.builder()
+                .setWarehouse(cluster.getWarehouse())
+                .setServers(cluster.getServerAddresses())
+                .setEnvironment(cluster.getEnvironment())
+                .build();
+        DataEngine engine = DataEngine.builder().setEnvironment(cluster.getEnvironment()).build();
+        Supervisor supervisor = new Supervisor(directory, cluster.getEnvironment());
+        TaskGroup tasks = new TaskGroup(Duration.ofMinutes(20))) {
+      Table counts =
+          catalog.createTable(
+              "counts", TableDefinition.parseText("id bigint, collected bigint, sharded bigint").withPrimaryKey(List.of("id")));
+      Input input = new Input(directory, catalog, engine);
+      SparkApplication application =
+          new SparkApplication(
+              new SparkInstallation(supervisor, cluster, 1)
+                  .startApplication("upserts", "UpsertJob", List.of(Integer.toString(KEY_COUNT))));
+      CountDownLatch faultsEnded = new CountDownLatch(1);
+      tasks.startTask(
+          () -> {
+            while (!faultsEnded.await(1, TimeUnit.SECONDS)) {
+              input.appendBatch();
+            }
+            input.endInput();
+          });
+      tasks.startTask(
+          () -> {
+            injectFaults(application, cluster);
+            faultsEnded.countDown();
+            application.awaitCompletion();
+          });
+      tasks.awaitTasks();
+
+      JavaCommand query =
+          JavaCommand.ofTablelog(
+              "query", "SELECT count(*) AS n, sum(collected)::BIGINT AS c, sum(sharded)::BIGINT AS s FROM counts");
+      JsonNode totals = new ObjectMapper().readTree(supervisor.startProcess(query).awaitSuccess()).get(0);
+      assertThat(totals)
+          .extracting(JsonNode::longValue)
+          .containsExactly((long) KEY_COUNT, input.getRowCount(), input.getRowCount());
+      checkHistory(counts, "collected");
+      checkHistory(counts, "sharded");
+      supervisor.startProcess(JavaCommand.ofTablelog("verify", "counts")).awaitSuccess();
+    }
+  }
+
+  private static void injectFaults(SparkApplication application, LocalCluster cluster) throws Exception {
+    Random random = new Random(Long.getLong("faults.seed", 0));
+    for (FaultTarget.Action action : FaultTarget.Action.values()) {
+      for (boolean targetsDriver : List.of(true, false)) {
+        boolean isInjected = false;
+        while (!isInjected) {
+          isInjected = application.tryInjectFault(targetsDriver, action, random);
+        }
+      }
+    }
+    for (var server : cluster.getNodes(NodeRole.SERVER)) {
+      cluster.killNode(server.name());
+      cluster.startNode(server.name());
+    }
+  }
+
+  private static void checkHistory(Table table, String writerId) {
+    List<Long> batchNumbers =
+        Streams.stream(table.readHistory(0, table.getSnapshot().getVersion()))
+            .flatMap(entry -> entry.members().stream())
+            .map(member -> member.batch())
+            .filter(batch -> batch.writerId().equals(writerId))
+            .map(BatchId::batchNumber)
+            .toList();
+    assertThat(batchNumbers).hasSizeGreaterThan(1).isEqualTo(LongStream.range(0, batchNumbers.size()).boxed().toList());
+    System.out.printf("writerId=%s committed %d batches%n", writerId, batchNumbers.size());
+  }
+}
