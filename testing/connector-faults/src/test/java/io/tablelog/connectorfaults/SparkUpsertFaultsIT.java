@@ -1,30 +1,34 @@
 package io.tablelog.connectorfaults;
 
-import io.tablelog.client.Table;
-import org.junit.jupiter.api.io.CleanupMode;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import org.junit.jupiter.api.Test;
-import io.tablelog.cli.cluster.ClusterSettings;
-import java.util.stream.LongStream;
-import io.tablelog.client.Catalog;
-import io.tablelog.data.DataEngine;
-import io.tablelog.cli.cluster.NodeRole;
-import java.time.Duration;
-import java.util.Random;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.concurrent.CountDownLatch;
-import java.nio.file.Path;
-import io.tablelog.client.BatchId;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Streams;
-import java.util.List;
+import io.tablelog.cli.cluster.ClusterSettings;
 import io.tablelog.cli.cluster.LocalCluster;
+import io.tablelog.cli.cluster.NodeRole;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.Table;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.data.DataEngine;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
 
-/** Kills and pauses the drivers and executors of two streams that upsert the same keys, and the servers. */
+/**
+ * Kills and pauses the drivers and executors of two streams that upsert the same keys, and the
+ * servers.
+ */
 @EnabledIfSystemProperty(named = "faults.long", matches = "true")
 class SparkUpsertFaultsIT {
   private static final int KEY_COUNT = 1000;
@@ -35,7 +39,8 @@ class SparkUpsertFaultsIT {
   @Test
   void commitsEachMicroBatchOnceAndInOrder() throws Exception {
     ClusterSettings settings =
-        new ClusterSettings(1, 2, "s3-standard", List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"), List.of());
+        new ClusterSettings(
+            1, 2, "s3-standard", List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"), List.of());
     try (LocalCluster cluster = LocalCluster.startCluster(directory.resolve("cluster"), settings);
         Catalog catalog =
             Catalog.builder()
@@ -48,7 +53,9 @@ class SparkUpsertFaultsIT {
         TaskGroup tasks = new TaskGroup(Duration.ofMinutes(20))) {
       Table counts =
           catalog.createTable(
-              "counts", TableDefinition.parseText("id bigint, collected bigint, sharded bigint").withPrimaryKey(List.of("id")));
+              "counts",
+              TableDefinition.parseText("id bigint, collected bigint, sharded bigint")
+                  .withPrimaryKey(List.of("id")));
       Input input = new Input(directory, catalog, engine);
       SparkApplication application =
           new SparkApplication(
@@ -72,8 +79,10 @@ class SparkUpsertFaultsIT {
 
       JavaCommand query =
           JavaCommand.ofTablelog(
-              "query", "SELECT count(*) AS n, sum(collected)::BIGINT AS c, sum(sharded)::BIGINT AS s FROM counts");
-      JsonNode totals = new ObjectMapper().readTree(supervisor.startProcess(query).awaitSuccess()).get(0);
+              "query",
+              "SELECT count(*) AS n, sum(collected)::BIGINT AS c, sum(sharded)::BIGINT AS s FROM counts");
+      JsonNode totals =
+          new ObjectMapper().readTree(supervisor.startProcess(query).awaitSuccess()).get(0);
       assertThat(totals)
           .extracting(JsonNode::longValue)
           .containsExactly((long) KEY_COUNT, input.getRowCount(), input.getRowCount());
@@ -83,7 +92,8 @@ class SparkUpsertFaultsIT {
     }
   }
 
-  private static void injectFaults(SparkApplication application, LocalCluster cluster) throws Exception {
+  private static void injectFaults(SparkApplication application, LocalCluster cluster)
+      throws Exception {
     Random random = new Random(Long.getLong("faults.seed", 0));
     for (FaultTarget.Action action : FaultTarget.Action.values()) {
       for (boolean targetsDriver : List.of(true, false)) {
@@ -107,7 +117,9 @@ class SparkUpsertFaultsIT {
             .filter(batch -> batch.writerId().equals(writerId))
             .map(BatchId::batchNumber)
             .toList();
-    assertThat(batchNumbers).hasSizeGreaterThan(1).isEqualTo(LongStream.range(0, batchNumbers.size()).boxed().toList());
+    assertThat(batchNumbers)
+        .hasSizeGreaterThan(1)
+        .isEqualTo(LongStream.range(0, batchNumbers.size()).boxed().toList());
     System.out.printf("writerId=%s committed %d batches%n", writerId, batchNumbers.size());
   }
 }

@@ -38,13 +38,15 @@ final class KeepUpsertColumns extends Rule<LogicalPlan> {
     checkArgument(
         !EvolvingInserts.hasFlag(node),
         "The option upsert=true cannot be combined with schema evolution; run ALTER TABLE first");
+    boolean isByName = WriteStatements.isByName(node);
     if (node instanceof InsertIntoStatement insert) {
       checkArgument(
           insert.partitionSpec().isEmpty(),
           "The option upsert=true cannot be combined with a PARTITION clause");
-      if (!insert.byName() && insert.userSpecifiedCols().isEmpty()) {
-        return node;
-      }
+      isByName |= !insert.userSpecifiedCols().isEmpty();
+    }
+    if (!isByName) {
+      return node;
     }
     return WriteStatements.replaceTarget(
         node,

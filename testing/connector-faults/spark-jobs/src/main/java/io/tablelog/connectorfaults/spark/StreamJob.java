@@ -35,10 +35,10 @@ public final class StreamJob {
               .toTable("events"));
     }
     exitAfterInput(spark, queries);
-}
+  }
 
-static void exitAfterInput(SparkSession spark, List<StreamingQuery> queries) throws Exception {
-while (!Files.exists(Path.of("end-of-input"))) {
+  static void exitAfterInput(SparkSession spark, List<StreamingQuery> queries) throws Exception {
+    while (!Files.exists(Path.of("end-of-input"))) {
       spark.streams().awaitAnyTermination(200);
     }
     queries.forEach(StreamingQuery::processAllAvailable);

@@ -1,9 +1,9 @@
 package io.tablelog.connectorfaults.spark;
 
-import org.apache.spark.sql.streaming.StreamingQuery;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.streaming.StreamingQuery;
 
 /**
  * Upserts the running count of each key of {@code input} into {@code counts}. Its two streams write
@@ -19,7 +19,9 @@ public final class UpsertJob {
     List<StreamingQuery> queries = new ArrayList<>();
     for (String writer : List.of("collected", "sharded")) {
       queries.add(
-          spark.readStream().table("input")
+          spark
+              .readStream()
+              .table("input")
               .selectExpr("id % " + keyCount + " AS id")
               .groupBy("id")
               .count()
