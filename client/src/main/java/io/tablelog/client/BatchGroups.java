@@ -1,6 +1,7 @@
 package io.tablelog.client;
 
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.service.TableNames;
 import java.util.Collection;
 import java.util.List;
@@ -40,6 +41,11 @@ public final class BatchGroups {
                     TableSession.selectAtLeast(0),
                     member.getBatch(),
                     member.toProto().getOperation()));
+  }
+
+  /** Validates and returns the member that a request to a sequencer describes. */
+  public static GroupedBatch decodeMember(GroupMember member) {
+    return GroupedBatch.fromProto(member);
   }
 
   /** Withdraws files of {@code append}, such as those of a group that was refused. */

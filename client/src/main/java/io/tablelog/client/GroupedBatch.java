@@ -30,8 +30,7 @@ public final class GroupedBatch {
             .setOperation(operation));
   }
 
-  /** Validates and returns the member that a request to a sequencer describes. */
-  public static GroupedBatch fromProto(GroupMember member) {
+  static GroupedBatch fromProto(GroupMember member) {
     var unused = BatchId.fromMember(member);
     return new GroupedBatch(member.toBuilder().clearAppendedRowCount());
   }

@@ -91,7 +91,7 @@ public final class SequencerService {
   }
 
   private CompletableFuture<BatchResponse> commitBatch(Table table, BatchRequest request) {
-    GroupedBatch member = GroupedBatch.fromProto(request.getMember());
+    GroupedBatch member = BatchGroups.decodeMember(request.getMember());
     return switch (request.getKind()) {
       case CHANGES ->
           (request.hasContentKey()
