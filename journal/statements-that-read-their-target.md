@@ -27,3 +27,25 @@ The first run is the plain statement. Only a conflict starts the incremental for
 ## What failed
 
 To fail early, a statement first gave up when four appends had landed during two runs. The serial equivalence test refuted that in 34 of 203 histories: a burst is not a stream. The limit is 32.
+
+## Measurements
+
+```sh
+testing/engine-bench/run --preset target_reads --rows 800000 --days 8 --seconds 40 --grace-seconds 40 \
+  --writers 90 --batch-interval 3 --writer-processes 1 --threads 1 --plans-per-second 1 --query-interval 60
+```
+
+That is 30 appends a second. All processes shared 8 cores of a saturated host, and builds overlapped the first run of each column. Times are in milliseconds.
+
+| | `--streams-only`, two runs | Whole reruns (bb195c95), one run | Catching up, two runs |
+|---|---|---|---|
+| Statements committed, of 6 | | 3 | 6; 6 |
+| All appends, p99 / maximum | 656 / 1,570; 726 / 2,371 | 10,327 / 14,447 | 1,040 / 2,594; 830 / 2,009 |
+| Java writers, p99 / maximum | 599 / 765; 710 / 995 | 10,131 / 10,993 | 644 / 1,040; 579 / 912 |
+| The faster `NOT EXISTS` insert | | failed | 13,014; 10,527 |
+| The faster merge above the maximum | | 23,890 | 26,447; 16,328 |
+| The faster type 2 merge | | 26,376 | 24,213; 18,043 |
+
+Each run's rows equalled a serial execution. The first run of the last column was invalid because its file count grew, from 492 to 702; the cause is unknown.
+The slowest appends are those of the one Spark stream. Holds lasted 258 to 554 ms, and two of ten expired at 600 ms. Neither they nor the statements have been profiled.
+Joins and thresholds were not measured apart.
