@@ -56,3 +56,22 @@ file every 16.7 days on average, or 20% more than the minimum. The first wave af
 A merge wrote updated rows in the order of their old files, and inserted rows in the order of the source. Compaction cannot repair that in large files, because nothing
 records which files are sorted. Capping a merge's files at half the target would make compaction sort them later, but writes their bytes twice.
 So each task sorts its buffer of rows before writing it. The driver then needs 4 bytes a row to retract one, since positions no longer follow origins.
+
+## From tiers to a file budget
+
+Tiers of 20 leave up to 57 files, and steps of 10 s add 150 at 15 appends a second. The target became 20 files and six rewrites. Tiers cannot meet both: a fan-in of 4 has 19 to 24 files before any new one arrives.
+
+With k files and w rewrites, the best schedule absorbs (k + w choose k) first merges. It needs no stored level if each merge takes the smallest files whose sizes have the highest entropy, which is the mean logarithm of the growth of a byte's file.
+A throwaway model of 50,000 appends gave these rewritten bytes for each appended byte:
+
+| Merge at; leave at most | 10 KB files, 1 a step | 27 KB of which 7 are footer, 9 a step | 10 to 10,000 rows, 1 a step |
+|---|---|---|---|
+| 12; 6 | 6.6 | 3.9 | 4.0 |
+| 12; 6, choosing again after each merge | 7.0 | 4.2 | 4.0 |
+| 14; 9 | 5.3 | 3.3 | 3.5 |
+| 16; 10 | 5.3 | 3.4 | 3.4 |
+
+A fast stream needs the small budget, and a stream of tiny files the large one, so the budget follows from the binomial. Estimating the first merge's size from the best prefix gave 6.4 in the first column.
+The smallest file's size gives at most 6 in all cases of `CompactionPlannerTest`. That is a mean over bytes: counted in rows, streams of files that are mostly footer reached 6 to 9 in the model.
+
+Work is not weighted by reads. Trino and pyiceberg plan from manifests, so no server learns which partitions they read. Rewriting at 1% of deleted rows was not adopted either, since one nightly merge would then rewrite the whole table.

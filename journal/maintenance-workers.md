@@ -97,3 +97,25 @@ and neither the workers nor the storage node. I had suspected that eight workers
 | off | 202, 206, 205 | 325, 335, 326 | 1,520, 1,526, 1,500 | 207, 221, 207 |
 
 Compaction wrote 0.7 times the appended bytes, but runs of 100 s fill only the first tier; [compaction-tiers.md](compaction-tiers.md) has the long run.
+
+## Sharing one partition
+
+A declared partition had one batch at a time, so its new files waited for every large merge. Compactors now declare files, as a predicate on their first row ids. That needs no new record, and an earlier release reads it as the whole partition.
+Fixed size classes with one owner each were rejected: each class needs its own file budget, and a backlog of tiny files would still have one worker.
+
+Opening and declaring a transaction takes two log writes, about as long as the copy and its commit. A short batch therefore also declares all later files, and takes those that have arrived. Workers that follow the same commits
+would choose the same files at the same moment, so the one that committed the previous short batch keeps that job. The check after a copy now ignores other compactors, so its wait of a second is gone.
+
+## Idle tables
+
+Every worker polled every table, with about 28 requests for each poll.
+
+| Design | Why not, or why |
+|---|---|
+| Every writer stores a marker at the warehouse's root | A direct writer's role covers only its table, and earlier releases write none. |
+| The server tells its worker through the pipe | Workers on other machines hear nothing. |
+| Keep due times only in memory | Each restart opens every table. |
+| **Servers publish their active tables; each table stores its due time; budgeted probes find the rest** | One request checks a table, and every object may be lost. |
+
+Only the last was built. Its cost is that a direct writer's table, if no server reads it, waits hours for its first compaction among 10,000 tables.
+Cleanup still makes a daily pass over each table that has had a commit, but now on one server instead of all, and spread over the hour.

@@ -99,6 +99,12 @@ class ServerWorkerTest {
     URI metrics = startServer(Map.of(), "--worker-java-option=-Xmx96m");
     waitForCompaction(0);
     waitForCompaction(1);
+    Processes.waitUntil(
+        "the worker has reported the failure",
+        TIMEOUT,
+        () ->
+            Resources.readLines(metrics.toURL(), UTF_8)
+                .contains("tablelog_maintenance_failures_total{table=\"t\"} 1.0"));
 
     assertThat(listFiles(0)).contains(oversized);
     assertThat(table.getSnapshot().getRowCount()).isEqualTo(2 * TIER_FILE_COUNT + 2);

@@ -19,6 +19,7 @@ import io.tablelog.server.access.StoredPrincipals;
 import io.tablelog.server.access.TokenFile;
 import io.tablelog.server.http.HttpListener;
 import io.tablelog.server.iceberg.IcebergEndpoint;
+import io.tablelog.server.maintenance.ActivityPublisher;
 import io.tablelog.server.maintenance.CleanupSchedule;
 import io.tablelog.server.maintenance.CleanupScheduler;
 import io.tablelog.server.maintenance.IndexPreloader;
@@ -140,6 +141,7 @@ public final class TableServer implements AutoCloseable {
     Map<String, GrpcConnection> peers = connectPeers();
     Standby standby = new Standby(pool, scheduler, address, peers);
     closeSteps.push(standby::close);
+    closeSteps.push(ActivityPublisher.startPublishing(pool, scheduler, address, metrics)::close);
     http.addDefaultEndpoint(
         "", new StatusEndpoint(pool, metrics, address, getMembers(), startCleanup()));
     startIcebergCatalog(peers, gate);

@@ -40,7 +40,7 @@ public final class MaintainCommand extends CatalogCommand {
   @Option(
       names = "--interval",
       paramLabel = "DURATION",
-      description = "Between the checks of a table that is being written (default: 10s).")
+      description = "The longest time between the checks of an active table (default: 10s).")
   private @Nullable Duration interval;
 
   @Option(

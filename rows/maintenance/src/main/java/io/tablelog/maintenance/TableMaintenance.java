@@ -1,35 +1,49 @@
 package io.tablelog.maintenance;
 
+import com.google.common.collect.Comparators;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableDroppedException;
 import io.tablelog.client.TableNotFoundException;
+import io.tablelog.client.TablelogException;
 import io.tablelog.core.cleanup.CleanupOptions;
-import io.tablelog.core.schema.TableProperties;
-import io.tablelog.core.service.TableNames;
+import io.tablelog.core.log.LogHint;
 import io.tablelog.jobs.compaction.CompactionBacklog;
 import io.tablelog.jobs.compaction.CompactionResult;
-import io.tablelog.jobs.compaction.CompactionScope;
 import io.tablelog.jobs.compaction.Compactor;
 import io.tablelog.jobs.compaction.IncompleteCompactionException;
+import io.tablelog.parquet.store.Transfers;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.PrefixedObjectStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The maintenance of one directory of the warehouse, which may hold a table, a dropped table or
  * neither. One thread may rewrite files while another cleans up, and any may read the status.
  */
 final class TableMaintenance {
+  private static final Logger LOG = LoggerFactory.getLogger(TableMaintenance.class);
+  private static final int IDLE_TIME_PER_DELAY = 4;
+  private static final int MAX_DELAY_INTERVAL_COUNT = 12;
+
   private final Catalog catalog;
   private final String name;
-  private final BiFunction<Table, CompactionScope, Compactor> createCompactor;
+
+  /** How the catalog finds the table: by its name, or by its directory. */
+  private final String reference;
+
+  private final Function<Table, Compactor> createCompactor;
   private final AtomicLong removedFileCount = new AtomicLong();
   private final AtomicLong addedFileCount = new AtomicLong();
   private final AtomicLong addedByteCount = new AtomicLong();
@@ -39,20 +53,32 @@ final class TableMaintenance {
   private volatile long changedNanos = System.nanoTime();
   private volatile boolean hasFoundTable;
   private Optional<Duration> stepDelay = Optional.empty();
-  private @Nullable LoadedTable loaded;
+  private @Nullable Compactor loaded;
   private long version;
+  private volatile long stepNanos = System.nanoTime();
 
-  private record LoadedTable(Table table, CompactionScope scope, Compactor compactor) {}
+  /** The head of a table that only a migration may change, or else null. */
+  private @Nullable Snapshot followingHead;
 
   TableMaintenance(
-      Catalog catalog, String name, BiFunction<Table, CompactionScope, Compactor> createCompactor) {
+      Catalog catalog, String name, String reference, Function<Table, Compactor> createCompactor) {
     this.catalog = catalog;
     this.name = name;
+    this.reference = reference;
     this.createCompactor = createCompactor;
   }
 
+  /** Returns the time between the checks of a table that has had no commit for {@code idleTime}. */
+  static Duration computePollDelay(Duration idleTime, Duration interval) {
+    return Comparators.max(
+        interval,
+        Comparators.min(
+            idleTime.dividedBy(IDLE_TIME_PER_DELAY),
+            interval.multipliedBy(MAX_DELAY_INTERVAL_COUNT)));
+  }
+
   String getName() {
-    return TableNames.parseDirectoryReference(name).orElse(name);
+    return name;
   }
 
   /** Returns how long ago this worker last saw a new version. */
@@ -62,6 +88,7 @@ final class TableMaintenance {
 
   void rewriteUrgentFiles(Executor batchExecutor) {
     stepDelay = Optional.empty();
+    stepNanos = System.nanoTime();
     runCompactor(
         compactor -> {
           try {
@@ -78,6 +105,54 @@ final class TableMaintenance {
     return stepDelay;
   }
 
+  boolean hasDueWork() {
+    return loaded != null && !loaded.computeDueTime().isAfter(catalog.getClock().instant());
+  }
+
+  /** Describes the table as of the last step. Returns empty if it has been created since. */
+  Optional<IdleRecord> createIdleRecord() {
+    // The offset spreads the examinations of tables that were first examined together.
+    Instant maxDueTime =
+        catalog
+            .getClock()
+            .instant()
+            .plus(IdleRecord.MAX_PERIOD)
+            .minusSeconds(
+                ThreadLocalRandom.current().nextLong(IdleRecord.MAX_PERIOD.toSeconds() / 2));
+    if (loaded != null) {
+      Compactor compactor = loaded;
+      return Optional.of(
+          new IdleRecord(
+              compactor.getLastSnapshot().getLogSequence(),
+              Comparators.min(compactor.computeDueTime(), maxDueTime)));
+    }
+    if (followingHead != null) {
+      return Optional.of(new IdleRecord(followingHead.getLogSequence(), maxDueTime));
+    }
+    ObjectStore store = new PrefixedObjectStore(catalog.getObjectStore(), name);
+    long hint = Transfers.awaitResult(LogHint.readHint(store));
+    long sequence =
+        Transfers.awaitResult(LogHint.listHighestSequence(store, Math.max(0, hint - 1)));
+    try {
+      var unused = catalog.loadTable(reference);
+      return Optional.empty();
+    } catch (TableNotFoundException expected) {
+      return Optional.of(new IdleRecord(sequence, maxDueTime));
+    }
+  }
+
+  /**
+   * Releases the plans of an idle table whose last step is {@code period} old, and returns whether
+   * its status can go too.
+   */
+  boolean unloadAfter(Duration period) {
+    if (System.nanoTime() - stepNanos < period.toNanos()) {
+      return false;
+    }
+    loaded = null;
+    return backlog.purgeDeadline().filter(catalog.getClock().instant()::isBefore).isEmpty();
+  }
+
   void rewriteDueFiles() {
     runCompactor(
         compactor -> {
@@ -89,15 +164,26 @@ final class TableMaintenance {
   void runCleanup() {
     try {
       deletedObjectCount.addAndGet(
-          catalog.cleanupTable(name, CleanupOptions.DEFAULT).countDeletedObjects());
+          catalog.cleanupTable(reference, CleanupOptions.DEFAULT).countDeletedObjects());
       hasFoundTable = true;
     } catch (TableNotFoundException ignored) {
       // The directory never held a table.
     }
   }
 
-  void recordFailure() {
-    failureCount.incrementAndGet();
+  /** Logs and returns the failure of {@code task}, if any. */
+  Optional<RuntimeException> runTask(Runnable task) {
+    try {
+      task.run();
+      return Optional.empty();
+    } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
+      if (!Thread.currentThread().isInterrupted()) {
+        failureCount.incrementAndGet();
+        LOG.warn("Maintenance of table {} failed: {}", name, e.toString());
+      }
+      return Optional.of(
+          e instanceof RuntimeException failure ? failure : new TablelogException(e.toString(), e));
+    }
   }
 
   /** Returns empty until a table or a dropped table has been examined, or a task has failed. */
@@ -124,7 +210,12 @@ final class TableMaintenance {
   /** Runs {@code action}, unless there is no table. */
   private void runCompactor(Consumer<Compactor> action) {
     try {
-      loadCompactor().ifPresent(action);
+      loadCompactor();
+      if (loaded != null) {
+        Compactor compactor = loaded;
+        action.accept(compactor);
+        recordHead(compactor.getLastSnapshot());
+      }
     } catch (IncompleteCompactionException e) {
       recordResult(e.getResult());
       throw e;
@@ -134,32 +225,37 @@ final class TableMaintenance {
     }
   }
 
-  /**
-   * A table that has turned maintenance off still has an erasure deadline. One that follows a
-   * source refuses every compaction.
-   */
-  private Optional<Compactor> loadCompactor() {
-    Table table = loaded == null ? catalog.loadTable(name) : loaded.table();
+  private void loadCompactor() {
+    followingHead = null;
+    if (loaded != null) {
+      return;
+    }
+    Table table = catalog.loadTable(reference);
     Snapshot head = table.getSnapshot();
-    if (head.getVersion() != version) {
-      version = head.getVersion();
-      changedNanos = System.nanoTime();
-    }
+    recordHead(head);
     if (head.findFollowedSource().isPresent()) {
-      return Optional.empty();
-    }
-    CompactionScope scope =
-        TableProperties.allowsMaintenance(head.getDefinition())
-            ? CompactionScope.DUE
-            : CompactionScope.DUE_PURGES;
-    if (loaded == null || loaded.scope() != scope) {
-      Compactor compactor = createCompactor.apply(table, scope);
+      followingHead = head;
+    } else {
+      Compactor compactor = createCompactor.apply(table);
       // The backlog is reported before the first copy, which may be long or may crash the process.
       backlog = compactor.readBacklog();
-      hasFoundTable = true;
-      loaded = new LoadedTable(table, scope, compactor);
+      loaded = compactor;
     }
-    return Optional.of(loaded.compactor());
+    hasFoundTable = true;
+  }
+
+  private void recordHead(Snapshot head) {
+    if (head.getVersion() != version) {
+      Duration age =
+          version == 0
+              ? Duration.between(head.getTimestamp(), catalog.getClock().instant())
+              : Duration.ZERO;
+      version = head.getVersion();
+      changedNanos =
+          System.nanoTime()
+              - Comparators.max(Duration.ZERO, Comparators.min(age, IdleRecord.MAX_PERIOD))
+                  .toNanos();
+    }
   }
 
   private void recordResult(CompactionResult result) {

@@ -14,7 +14,7 @@ import java.util.Optional;
  * The configuration of a {@link MaintenanceWorker}.
  *
  * @param tableName the only table to maintain, or empty for all of the warehouse
- * @param interval between the checks of a table that is being written
+ * @param interval the longest time between the checks of a table that is being written
  * @param threadCount the threads that copy rows
  * @param temporaryDirectory for new files until they are uploaded, and for large sorts
  * @param runsCleanup false if servers clean the tables

@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.Snapshot;
+import io.tablelog.client.Table;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.SortedFiles;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionScope;
@@ -18,9 +23,13 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MaintenanceWorkerTest extends WarehouseTest {
   private static final Duration SHORT_INTERVAL = Duration.ofMillis(100);
@@ -112,7 +121,7 @@ class MaintenanceWorkerTest extends WarehouseTest {
     table = catalog.createTable("t", DEFINITION);
     appendFiles(0, 20, 1);
 
-    waitUntil(() -> listFiles(0).size() == 1);
+    waitUntil(() -> listFiles(0).size() < 15);
     assertThat(worker.listStatuses()).extracting(MaintenanceStatus::table).containsExactly("t");
   }
 
@@ -170,6 +179,54 @@ class MaintenanceWorkerTest extends WarehouseTest {
         .isInstanceOf(IncompleteCompactionException.class);
 
     assertThat(listFiles(1000)).hasSize(1);
+  }
+
+  /** With the long prefix, all truncated bounds are equal. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "70, 1000"})
+  void clustersAnIdlePartitionOnce(int prefixLength, int maxMatchCount) {
+    Table sorted =
+        catalog.createTable(
+            "sorted",
+            TableDefinition.parseText("name string, payload bigint")
+                .withProperties(Map.of("sort-by", "name", "target-file-size", "200KiB")));
+    Random random = new Random(1);
+    String prefix = "p".repeat(prefixLength);
+    for (int index = 0; index < 6; index++) {
+      engine
+          .appendRows(
+              sorted,
+              RowSource.ofRows(
+                  Stream.generate(
+                          () -> List.of(prefix + random.nextInt(1 << 30), random.nextLong()))
+                      .limit(10_000)
+                      .toList()))
+          .commitWithoutBatchId();
+    }
+    engine.deleteRows(sorted, "payload % 100 = 0").commitWithoutBatchId();
+    String query = "SELECT count(*), bit_xor(hash(name, payload))::VARCHAR FROM sorted";
+    List<List<Object>> expected = engine.runQuery(catalog, query).readAllRows();
+    assertThat(sorted.getSnapshot().scanFiles(Predicates.equal("name", prefix + 5)))
+        .hasSizeGreaterThanOrEqualTo(6);
+
+    createWorker(Duration.ofDays(1), SHORT_INTERVAL).runOnce();
+    long version = sorted.getSnapshot().getVersion();
+    createWorker(Duration.ofDays(2), SHORT_INTERVAL).runOnce();
+
+    Snapshot head = sorted.getSnapshot();
+    assertThat(head.getVersion()).isEqualTo(version);
+    assertThat(head.scanFiles(Predicates.alwaysTrue()))
+        .hasSizeGreaterThan(1)
+        .allMatch(
+            file ->
+                SortedFiles.findRunId(
+                        file, List.of(head.getDefinition().getSchema().getField("name")))
+                    .isPresent());
+    for (int key = 10; key < 100; key++) {
+      assertThat(head.scanFiles(Predicates.equal("name", prefix + key)))
+          .hasSizeLessThanOrEqualTo(maxMatchCount);
+    }
+    assertThat(engine.runQuery(catalog, query).readAllRows()).isEqualTo(expected);
   }
 
   private MaintenanceStatus runOnce(Duration clockOffset) {

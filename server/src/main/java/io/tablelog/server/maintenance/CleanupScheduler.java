@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
 import io.tablelog.client.ExternalStores;
+import io.tablelog.core.catalog.CatalogService;
+import io.tablelog.core.catalog.RenameRule;
 import io.tablelog.core.cleanup.Cleaner;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
@@ -13,11 +15,16 @@ import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.routing.ServerRanking;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
-import io.tablelog.core.service.TableNames;
 import io.tablelog.core.state.TableState;
+import io.tablelog.maintenance.IdleRecord;
 import io.tablelog.server.metrics.ServerMetrics;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.PrefixedObjectStore;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,9 +37,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs cleanup, so that a table needs no cron job. The committer cleans an active table at each
- * interval, and less often as it stays idle. Every server also cleans each table daily, which
- * covers restarts, direct writers and servers that are down. The top-ranked one makes a full sweep
- * once a week. Passes on several servers at once are safe.
+ * interval, and less often as it stays idle. Every server also checks daily that some server has
+ * cleaned each table, which covers restarts, direct writers and servers that are down. The
+ * top-ranked one makes a full sweep once a week. Passes on several servers at once are safe.
  */
 public final class CleanupScheduler implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CleanupScheduler.class);
@@ -40,8 +47,16 @@ public final class CleanupScheduler implements AutoCloseable {
   private static final Duration ACTIVE_COMMITTER_PERIOD = Duration.ofMinutes(1);
   private static final int IDLE_TIME_PER_DELAY = 4;
   private static final int MAX_RUNNING_COUNT = 16;
+  private static final int MIN_CHECKS_PER_HOUR = 500;
   private static final int HOURS_PER_DAY = 24;
   private static final int HOURS_PER_WEEK = 7 * HOURS_PER_DAY;
+
+  private static final String IDLE_RECORD_KEY = "cleanup_idle";
+
+  /** Ends before the same server's next daily check, wherever in its hour each of them falls. */
+  private static final Duration IDLE_RECORD_PERIOD = Duration.ofHours(22);
+
+  private record DailyCheck(String name, boolean needsFullSweep) {}
 
   private static final class TrackedTable {
     long version = -1;
@@ -72,6 +87,9 @@ public final class CleanupScheduler implements AutoCloseable {
   private final Map<String, TrackedTable> tables = new HashMap<>();
   private final PeriodicTask task;
   private final Optional<RetentionRecorder> recorder;
+  private final Deque<DailyCheck> dailyChecks = new ArrayDeque<>();
+  private long nextDailyCheckNanos;
+  private long dailyCheckSpacingNanos;
   private long listedHour;
   private int runningCount;
 
@@ -148,9 +166,13 @@ public final class CleanupScheduler implements AutoCloseable {
       long previousHour = Math.min(listedHour, hour - 1);
       listedHour = hour;
       Futures.observeOutcome(
-          pool.getStore().listDirectories(""),
+          pool.getCatalogLog().listTableDirectories(),
           names -> requestDailyPasses(names, previousHour, hour),
           failure -> LOG.warn("Cannot list the warehouse for the daily cleanup", failure));
+    }
+    while (!dailyChecks.isEmpty() && nowNanos - nextDailyCheckNanos >= 0) {
+      nextDailyCheckNanos += dailyCheckSpacingNanos;
+      runDailyCheck(dailyChecks.remove());
     }
     tables.entrySet().stream()
         .filter(entry -> isDue(entry.getValue(), nowNanos))
@@ -163,7 +185,8 @@ public final class CleanupScheduler implements AutoCloseable {
   private void trackCommits(TableEngine engine, TableState state, long nowNanos) {
     String name = engine.getName();
     String writer = state.position().writerAddress();
-    if (writer.equals(address)) {
+    // The first log object only creates the table, and leaves no garbage.
+    if (writer.equals(address) && state.getSequence() > 1) {
       erasureMetrics.trackState(engine, state, options);
       TrackedTable table = tables.computeIfAbsent(name, unused -> new TrackedTable(nowNanos));
       if (table.version != state.getVersion()) {
@@ -182,15 +205,50 @@ public final class CleanupScheduler implements AutoCloseable {
     for (String name : names) {
       int rank = ServerRanking.rankServers(name, members).indexOf(address);
       long tableHour = hour + name.hashCode() - rank;
-      if (Math.floorMod(tableHour, HOURS_PER_DAY) < hour - previousHour
-          && TableNames.isDirectory(name)) {
-        TrackedTable table =
-            tables.computeIfAbsent(name, unused -> new TrackedTable(scheduler.getNanoTime()));
-        table.requested = true;
-        table.needsFullSweep |=
-            (rank == 0 || table.version >= 0)
-                && Math.floorMod(tableHour, HOURS_PER_WEEK) < hour - previousHour;
+      if (Math.floorMod(tableHour, HOURS_PER_DAY) < hour - previousHour) {
+        TrackedTable table = tables.get(name);
+        dailyChecks.add(
+            new DailyCheck(
+                name,
+                (rank == 0 || (table != null && table.version >= 0))
+                    && Math.floorMod(tableHour, HOURS_PER_WEEK) < hour - previousHour));
       }
+    }
+    nextDailyCheckNanos = scheduler.getNanoTime();
+    dailyCheckSpacingNanos =
+        Duration.ofHours(1).toNanos() / Math.max(MIN_CHECKS_PER_HOUR, dailyChecks.size());
+  }
+
+  private void runDailyCheck(DailyCheck check) {
+    ObjectStore store = new PrefixedObjectStore(pool.getStore(), check.name());
+    Instant now = scheduler.getWallTime();
+    Futures.observeOutcome(
+        check.needsFullSweep()
+            ? completedFuture(false)
+            : IdleRecord.readRecord(store, IDLE_RECORD_KEY, now)
+                .thenCompose(record -> record.isCurrent(store, now)),
+        isCurrent -> {
+          if (!isCurrent) {
+            requestPass(check);
+          }
+        },
+        failure -> requestPass(check));
+  }
+
+  private synchronized void requestPass(DailyCheck check) {
+    TrackedTable table =
+        tables.computeIfAbsent(check.name(), unused -> new TrackedTable(scheduler.getNanoTime()));
+    table.requested = true;
+    table.needsFullSweep |= check.needsFullSweep();
+  }
+
+  /** Saves the other servers their daily pass. */
+  private void storeIdleRecord(TableEngine engine, Instant startTime) {
+    long sequence = engine.findState().map(TableState::getSequence).orElse(0L);
+    if (sequence > 1) {
+      var unused =
+          new IdleRecord(sequence, startTime.plus(IDLE_RECORD_PERIOD))
+              .writeRecord(engine.getStore(), IDLE_RECORD_KEY);
     }
   }
 
@@ -206,6 +264,8 @@ public final class CleanupScheduler implements AutoCloseable {
 
   private void startPass(String name, TrackedTable table, long nowNanos) {
     boolean fullSweep = table.needsFullSweep;
+    boolean isDaily = table.requested;
+    Instant startTime = scheduler.getWallTime();
     table.running = true;
     table.requested = false;
     table.needsFullSweep = false;
@@ -223,6 +283,9 @@ public final class CleanupScheduler implements AutoCloseable {
               .addKeyValue("deleted_count", deletedCount)
               .log("Cleanup finished");
           metrics.recordCleanup(true, deletedCount);
+          if (isDaily) {
+            storeIdleRecord(engine, startTime);
+          }
           finishPass(name, table, true);
         },
         failure -> {
@@ -256,7 +319,7 @@ public final class CleanupScheduler implements AutoCloseable {
                 applied ->
                     Cleaner.runPass(
                         engine,
-                        pool,
+                        new CatalogService(pool, pool.getCatalogLog(), RenameRule.ALLOW_ALL),
                         engine.getName(),
                         scheduler,
                         applied,
@@ -281,6 +344,7 @@ public final class CleanupScheduler implements AutoCloseable {
       if (isIdle && !table.requested) {
         // The daily pass is enough from here on.
         tables.remove(name);
+        erasureMetrics.removeTableWithoutBacklog(name);
       }
     }
   }

@@ -77,6 +77,14 @@ final class ErasureMetrics {
             });
   }
 
+  /** Drops the series of an idle table, unless they show work that erasure still owes. */
+  void removeTableWithoutBacklog(String name) {
+    ErasureBacklog backlog = backlogs.get(name);
+    if (backlog == null || (backlog.countLogObjects() == 0 && backlog.delays().isEmpty())) {
+      removeTable(name);
+    }
+  }
+
   /** Drops the series of a table that another server cleans. */
   void removeTable(String name) {
     backlogs.remove(name);

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
@@ -209,6 +210,12 @@ public final class ServerMetrics {
 
   public TableStatistics getStatistics(String table) {
     return tables.computeIfAbsent(table, unused -> new TableStatistics(scheduler));
+  }
+
+  /** Drops the series and the statistics of all tables but {@code names}. */
+  public void retainTables(Set<String> names) {
+    tables.keySet().retainAll(names);
+    commits.removeIf(labels -> !names.contains(labels.get(0)));
   }
 
   public String getContentType() {

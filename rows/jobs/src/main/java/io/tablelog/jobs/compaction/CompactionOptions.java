@@ -17,7 +17,8 @@ import java.util.List;
  * @param filter selects the files that may match
  * @param targetByteCount the approximate size of an output file, or 0 for the table's {@code
  *     target-file-size}
- * @param sortColumns the order of rows in the output, or empty for the table's {@code sort-by}
+ * @param sortColumns the order of rows in the output, or empty for the table's {@code sort-by}, or
+ *     else its primary key
  */
 public record CompactionOptions(
     Predicate filter, long targetByteCount, List<String> sortColumns, CompactionScope scope)
@@ -70,10 +71,14 @@ public record CompactionOptions(
         filter,
         targetByteCount == 0 ? TableProperties.getTargetByteCount(definition) : targetByteCount,
         sortColumns.isEmpty()
-            ? Lists.transform(
-                TableProperties.listColumns(definition, TableProperties.SORT_BY), Field::name)
+            ? Lists.transform(listSortFields(definition), Field::name)
             : sortColumns,
         scope);
+  }
+
+  private static List<Field> listSortFields(TableDefinition definition) {
+    List<Field> declared = TableProperties.listColumns(definition, TableProperties.SORT_BY);
+    return declared.isEmpty() ? definition.getKeyFields() : declared;
   }
 
   private static void checkTargetByteCount(long byteCount) {

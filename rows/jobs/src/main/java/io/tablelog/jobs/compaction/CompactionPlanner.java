@@ -1,9 +1,12 @@
 package io.tablelog.jobs.compaction;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.MarkerFiles;
+import io.tablelog.core.file.StatisticsSelection;
+import io.tablelog.core.schema.Field;
 import io.tablelog.jobs.FileGroups;
 import java.time.Duration;
 import java.time.Instant;
@@ -27,21 +30,20 @@ import java.util.stream.Stream;
  * @param options with the table's defaults
  * @param idleTimeout how long after its last write a partition is no longer expected to get files
  * @param isDeclared whether a transaction is rewriting a file; called only if work is due
+ * @param sortFields the sort columns of {@code options}
  */
 record CompactionPlanner(
     CompactionOptions options,
     PurgeSchedule purgeSchedule,
     Duration idleTimeout,
     Instant now,
-    Predicate<DataFile> isDeclared) {
+    Predicate<DataFile> isDeclared,
+    List<Field> sortFields) {
   /** One thread decodes a group, so maintenance splits a backlog among threads and workers. */
   static final int MAX_DUE_GROUP_FILE_COUNT = 512;
 
   /** A group is sorted as a whole, so a larger one gives files whose ranges overlap less. */
   private static final int SORTED_OUTPUTS_PER_GROUP = 16;
-
-  /** Maintenance sorts less at once, because the next plan waits for the copy. */
-  private static final int SORTED_OUTPUTS_PER_DUE_GROUP = 4;
 
   /** Keeps the bounds of the outputs narrow. Paths approximate it in format version 1. */
   static final Comparator<DataFile> WRITE_ORDER =
@@ -69,7 +71,8 @@ record CompactionPlanner(
   }
 
   CompactionPlanner withDeclarations(Predicate<DataFile> declarations) {
-    return new CompactionPlanner(options, purgeSchedule, idleTimeout, now, declarations);
+    return new CompactionPlanner(
+        options, purgeSchedule, idleTimeout, now, declarations, sortFields);
   }
 
   private PartitionPlan planFiles(
@@ -89,7 +92,7 @@ record CompactionPlanner(
     Set<DataFile> rowFiles = Sets.filter(remaining, file -> !MarkerFiles.isMarkerFile(file));
     // A group is abandoned if statements replace enough of its files, so maintenance keeps those
     // whose purge is due apart from the others.
-    List<FileGroup> compactions =
+    List<FileGroup> merges =
         switch (options.scope()) {
           case DUE ->
               planCompactions(
@@ -98,7 +101,17 @@ record CompactionPlanner(
           case DUE_PURGES, DELETED_ROWS -> List.of();
           case ALL -> createGroups(packFiles(rowFiles));
         };
-    compactions.forEach(group -> group.files().forEach(remaining::remove));
+    merges.forEach(group -> group.files().forEach(remaining::remove));
+    List<FileGroup> compactions = new ArrayList<>(merges);
+    List<Instant> dueTimes = new ArrayList<>(purgeTimes.values());
+    for (ClusterPlanner.Sort sort :
+        planSorts(Sets.filter(rowFiles, file -> !dueFiles.contains(file)))) {
+      Instant dueTime = lastWriteTime.plus(sort.idleTime());
+      dueTimes.add(dueTime);
+      if (!dueTime.isAfter(now)) {
+        compactions.add(sort.group());
+      }
+    }
     List<FileGroup> purges =
         createGroups(
             packFiles(
@@ -108,9 +121,7 @@ record CompactionPlanner(
                     .toList()));
 
     int smallFileCount = (int) files.stream().filter(this::isSmall).count();
-    Stream<Instant> dueTimes =
-        Stream.concat(
-            purgeTimes.values().stream(), Stream.of(smallFileCount > 1 ? idleTime : Instant.MAX));
+    dueTimes.add(smallFileCount > 1 ? idleTime : Instant.MAX);
     return new PartitionPlan(
         compactions,
         purges,
@@ -122,7 +133,26 @@ record CompactionPlanner(
             FileGroups.sumByteCounts(List.copyOf(deadlines.keySet())),
             findEarliest(deadlines.values().stream()),
             lastWriteTime,
-            findEarliest(dueTimes.filter(now::isBefore))));
+            findEarliest(dueTimes.stream().filter(now::isBefore))));
+  }
+
+  /** Returns the statistics that the planned files must have. */
+  StatisticsSelection selectStatistics() {
+    return StatisticsSelection.of(
+        clustersFiles() ? Set.copyOf(Lists.transform(sortFields, Field::id)) : Set.of());
+  }
+
+  private boolean clustersFiles() {
+    return options.scope() == CompactionScope.DUE && !sortFields.isEmpty();
+  }
+
+  private List<ClusterPlanner.Sort> planSorts(Set<DataFile> files) {
+    return clustersFiles()
+        ? new ClusterPlanner(sortFields, options.targetByteCount(), idleTimeout)
+            .planSorts(
+                files.stream().filter(file -> !isSmall(file)).toList(),
+                files.stream().filter(this::isSmall).toList())
+        : List.of();
   }
 
   private static Map<WorkKind, Long> sumCosts(List<FileGroup> compactions, List<FileGroup> purges) {
@@ -170,14 +200,25 @@ record CompactionPlanner(
   }
 
   private List<FileGroup> createGroups(List<List<DataFile>> runs) {
-    int sortedRunCount =
-        options.scope() == CompactionScope.DUE || options.scope() == CompactionScope.DUE_PURGES
-            ? SORTED_OUTPUTS_PER_DUE_GROUP
-            : SORTED_OUTPUTS_PER_GROUP;
-    long maxByteCount =
-        options.sortColumns().isEmpty() ? 0 : sortedRunCount * options.targetByteCount();
-    return FileGroups.splitByWeight(runs, FileGroups::sumByteCounts, maxByteCount).stream()
-        .map(joined -> new FileGroup(joined.stream().flatMap(List::stream).toList()))
+    if (sortFields.isEmpty()) {
+      return runs.stream().map(FileGroup::new).toList();
+    }
+    if (options.scope() == CompactionScope.SMALL_FILES || options.scope() == CompactionScope.ALL) {
+      return FileGroups.splitByWeight(
+              runs, FileGroups::sumByteCounts, SORTED_OUTPUTS_PER_GROUP * options.targetByteCount())
+          .stream()
+          .map(joined -> new FileGroup(joined.stream().flatMap(List::stream).toList()))
+          .toList();
+    }
+    // A large file is rewritten alone, so that its range stays disjoint from its neighbors'.
+    return runs.stream()
+        .flatMap(
+            run ->
+                Stream.concat(
+                    run.stream().filter(file -> !isSmall(file)).map(List::of),
+                    Stream.of(run.stream().filter(this::isSmall).toList())))
+        .filter(files -> !files.isEmpty())
+        .map(FileGroup::new)
         .toList();
   }
 

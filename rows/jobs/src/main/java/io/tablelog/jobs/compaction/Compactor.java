@@ -1,6 +1,7 @@
 package io.tablelog.jobs.compaction;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
@@ -19,6 +20,7 @@ import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableProperties;
 import io.tablelog.jobs.FileGroups;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.StorageFailures;
@@ -27,6 +29,7 @@ import io.tablelog.parquet.store.FileStores;
 import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -86,6 +89,7 @@ public final class Compactor {
   private @Nullable DroppedColumnTracker droppedColumns;
   private long definitionVersion;
   private boolean hasEarlierCommit;
+  private boolean obeysMaintenanceProperty;
   private @Nullable Head lastHead;
   private long nextStepNanos = System.nanoTime();
   private long nextCompleteUpdateNanos = System.nanoTime();
@@ -122,6 +126,14 @@ public final class Compactor {
     checkArgument(
         !interval.isNegative() && !interval.isZero(), "interval=%s is not positive", interval);
     this.interval = interval;
+  }
+
+  /**
+   * Limits the scope to {@link CompactionScope#DUE_PURGES} whenever the table has turned
+   * maintenance off. Internal to Tablelog's modules.
+   */
+  public void obeyMaintenanceProperty() {
+    obeysMaintenanceProperty = true;
   }
 
   /** Like {@link #runPass(Duration)}, but tries each partition once. */
@@ -202,6 +214,32 @@ public final class Compactor {
    */
   public Duration getStepDelay() {
     return Duration.ofNanos(Math.max(0, nextStepNanos - System.nanoTime()));
+  }
+
+  /** Returns the version that the last pass or step planned. Internal to Tablelog's modules. */
+  public Snapshot getLastSnapshot() {
+    return requireNonNull(lastHead, "No pass or step has run").snapshot();
+  }
+
+  /**
+   * Returns when the next step is needed if no commit is noticed. That is early enough to purge a
+   * row that the very next commit deletes. Internal to Tablelog's modules.
+   */
+  public Instant computeDueTime() {
+    if (lastHead == null
+        || steps.hasPendingWork()
+        || (droppedColumns != null && droppedColumns.hasUnexaminedFiles())) {
+      return Instant.MIN;
+    }
+    CompactionPlanner planner = lastHead.planner();
+    return Collections.min(
+        List.of(
+            tracker.computeDueTime(),
+            unreadableFiles
+                .findOldestFailureTime()
+                .map(time -> time.plus(UNREADABLE_RETRY_DELAY))
+                .orElse(Instant.MAX),
+            planner.now().plus(planner.purgeSchedule().purgeAge().dividedBy(2))));
   }
 
   private CompactionResult compactDueFiles(Executor executor, boolean isComplete) {
@@ -323,6 +361,13 @@ public final class Compactor {
   private Head readHead(Instant retryTime, int maxFooterCount, boolean isComplete) {
     Snapshot snapshot = table.getSnapshot();
     TableDefinition definition = snapshot.getDefinition();
+    if (obeysMaintenanceProperty) {
+      options =
+          options.withScope(
+              TableProperties.allowsMaintenance(definition)
+                  ? CompactionScope.DUE
+                  : CompactionScope.DUE_PURGES);
+    }
     DroppedColumnTracker columns = updateDroppedColumns(snapshot, maxFooterCount);
     PurgeSchedule purgeSchedule =
         isComplete
@@ -331,15 +376,15 @@ public final class Compactor {
             ? PurgeSchedule.loadSchedule(table.getObjectStore(), definition, columns)
             : lastHead.planner().purgeSchedule();
     Supplier<LeaseClaims> claims = Suppliers.memoize(() -> LeaseClaims.readAll(table));
+    CompactionOptions resolved = options.withDefaultsOf(definition);
     CompactionPlanner planner =
         new CompactionPlanner(
-            options
-                .withDefaultsOf(definition)
-                .withFilter(filterFactory.apply(definition.getSchema())),
+            resolved.withFilter(filterFactory.apply(definition.getSchema())),
             purgeSchedule,
             interval.multipliedBy(IDLE_INTERVAL_COUNT),
             table.getClock().instant(),
-            file -> steps.isRewriting(file) || claims.get().isDeclared(file));
+            file -> steps.isRewriting(file) || claims.get().isDeclared(file),
+            resolved.sortColumns().stream().map(definition.getSchema()::getField).toList());
     unreadableFiles.expireFailures(retryTime).forEach(tracker::invalidateSummary);
     tracker.updateSummaries(snapshot, planner, isComplete);
     lastHead = new Head(snapshot, planner, claims);

@@ -19,7 +19,6 @@ import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
-import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.jobs.compaction.PartitionPlan.Summary;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -234,7 +233,7 @@ final class PartitionTracker {
     PeekingIterator<DataFile> files =
         Iterators.peekingIterator(
             snapshot
-                .withStatistics(StatisticsSelection.of(Set.of()))
+                .withStatistics(planner.selectStatistics())
                 .iterateFiles(Predicates.and(planner.options().filter(), predicate))
                 .iterator());
     Deque<List<DataFile>> examined = new ArrayDeque<>();
@@ -266,6 +265,7 @@ final class PartitionTracker {
       writtenPartitions.remove(partition);
       dueSummaries.compute(partition, (unused, old) -> summary.hasDueWork() ? summary : null);
       if (summary.hasDueWork()
+          || summary.expiryTime().isBefore(Instant.MAX)
           || summary.smallFileCount() > 1
           || summary.pendingPurgeByteCount() > 0) {
         summaries.put(partition, summary);

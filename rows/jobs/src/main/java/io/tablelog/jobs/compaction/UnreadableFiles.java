@@ -4,8 +4,10 @@ import com.google.common.collect.Maps;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -17,6 +19,10 @@ final class UnreadableFiles {
 
   void addFile(DataFile file, Instant failureTime) {
     failuresByPath.put(file.getPhysicalPath(), new Failure(file.getPartition(), failureTime));
+  }
+
+  Optional<Instant> findOldestFailureTime() {
+    return failuresByPath.values().stream().map(Failure::time).min(Comparator.naturalOrder());
   }
 
   Set<String> getPaths() {

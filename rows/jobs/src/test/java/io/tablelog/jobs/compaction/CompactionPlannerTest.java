@@ -151,7 +151,8 @@ class CompactionPlannerTest {
             new PurgeSchedule(PURGE_AGE, /* droppedColumns= */ null),
             IDLE_TIMEOUT,
             now,
-            file -> false)
+            file -> false,
+            List.of())
         .planPartition(files, Set.of(), START);
   }
 

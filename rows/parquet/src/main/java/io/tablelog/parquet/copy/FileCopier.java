@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.SortedFiles;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.StatisticsPolicy;
 import io.tablelog.core.schema.TableDefinition;
@@ -90,8 +91,17 @@ public final class FileCopier {
     if (!inputs.isEmpty()) {
       definition = definition.withPartitionSpec(inputs.get(0).getPartition().getSpec());
     }
+    List<Field> sortFields =
+        sortColumns.stream().map(reader.getDefinition().getSchema()::getField).toList();
+    // An input is in only one committed copy, so its path identifies the run.
+    Supplier<String> allocateOutputPath =
+        sortFields.isEmpty()
+            ? allocatePath
+            : () ->
+                SortedFiles.derivePath(
+                    allocatePath.get(), sortFields, Long.hashCode(inputs.get(0).computePathHash()));
     try (TableWriter writer =
-        new TableWriter(definition, store, allocatePath, options.withLineage(hasLineage))) {
+        new TableWriter(definition, store, allocateOutputPath, options.withLineage(hasLineage))) {
       Iterator<DataFileReader> files =
           reader.openFiles(
               inputs, writer.getColumns(), file -> requireNonNull(positionsByFile.get(file)));

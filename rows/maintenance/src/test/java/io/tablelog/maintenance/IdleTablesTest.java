@@ -1,0 +1,163 @@
+package io.tablelog.maintenance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.tablelog.client.Catalog;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StorageException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class IdleTablesTest extends WarehouseTest {
+  private static final Duration SHORT_INTERVAL = Duration.ofMillis(20);
+
+  private final Queue<String> requests = new ConcurrentLinkedQueue<>();
+  private volatile Duration clockOffset = Duration.ZERO;
+  private volatile boolean failsListings;
+
+  @Test
+  void probesAnExaminedTableWithoutOpeningItAndFindsADirectWrite() throws Exception {
+    appendFiles(0, 1, 10);
+    runUntilIdle();
+    addOtherDirectories();
+    requests.clear();
+
+    MaintenanceWorker worker = startWorker();
+    waitUntil(() -> listTableRequests().size() > 5);
+
+    assertThat(listTableRequests())
+        .allMatch(request -> request.matches("headObject t/log/\\d+|getObject t/maintenance_idle"));
+    assertThat(worker.listStatuses()).isEmpty();
+
+    appendFiles(0, 20, 1);
+    waitUntil(() -> listFiles(0).size() < 15);
+    assertExpectedRows();
+  }
+
+  @Test
+  void purgesAnUnchangedTableAtItsStoredDueTime() throws Exception {
+    appendFiles(0, 1, 10);
+    deleteRow(3);
+    runUntilIdle();
+    addOtherDirectories();
+    requests.clear();
+    var unused = startWorker();
+    waitUntil(() -> listTableRequests().size() > 3);
+    assertThat(table.getSnapshot().getDeletedRowCount()).isOne();
+
+    clockOffset = Duration.ofDays(20);
+
+    waitUntil(() -> table.getSnapshot().getDeletedRowCount() == 0);
+    assertExpectedRows();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "damaged", "1000 999999999999999"})
+  void examinesATableWhoseRecordIsInvalid(String text) throws Exception {
+    appendFiles(0, 20, 1);
+    table.getObjectStore().putObject("maintenance_idle", text.getBytes(UTF_8)).join();
+    addOtherDirectories();
+
+    var unused = startWorker();
+
+    waitUntil(() -> listFiles(0).size() == 1);
+    assertExpectedRows();
+  }
+
+  @Test
+  void activatesATableThatOnlyAServerNames() throws Exception {
+    failsListings = true;
+    appendFiles(0, 20, 1);
+    var unused = startWorker();
+
+    ActivityFeed.publishSequences(
+            catalog.getObjectStore(), "host:1", Map.of("t", table.getSnapshot().getLogSequence()))
+        .join();
+
+    waitUntil(() -> listFiles(0).size() == 1);
+    assertExpectedRows();
+  }
+
+  @Test
+  void forgetsADroppedTableAndFindsItsSuccessor() throws Exception {
+    catalog.dropTable("t");
+    MaintenanceWorker worker = startWorker();
+    waitUntil(this::hasIdleRecord);
+
+    table = catalog.createTable("t", DEFINITION);
+    appendFiles(0, 20, 1);
+
+    waitUntil(() -> listFiles(0).size() < 15);
+    waitUntil(() -> worker.listStatuses().isEmpty());
+    assertExpectedRows();
+  }
+
+  private void runUntilIdle() throws InterruptedException {
+    // Closing the catalog releases the appends' lease, which is the last change of the log.
+    catalog.close();
+    catalog = openCatalog(Duration.ZERO);
+    table = catalog.loadTable("t");
+    MaintenanceWorker worker = startWorker();
+    waitUntil(this::hasIdleRecord);
+    worker.close();
+  }
+
+  private boolean hasIdleRecord() {
+    return catalog.getObjectStore().headObject("t/maintenance_idle").join().isPresent();
+  }
+
+  /** A worker opens every table of a warehouse that has at most 100 directories. */
+  private void addOtherDirectories() throws IOException {
+    for (int index = 0; index < 100; index++) {
+      Files.writeString(
+          Files.createDirectory(directory.resolve("other" + index)).resolve("notes"), "text");
+    }
+  }
+
+  private List<String> listTableRequests() {
+    return requests.stream().filter(request -> request.contains(" t/")).toList();
+  }
+
+  private MaintenanceWorker startWorker() {
+    ObjectStore warehouse = catalog.getObjectStore();
+    ObjectStore store =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              if (failsListings && method.getName().equals("listDirectories")) {
+                return CompletableFuture.failedFuture(new StorageException("HTTP 403", false));
+              }
+              if (arguments != null && method.getReturnType() == CompletableFuture.class) {
+                requests.add(method.getName() + " " + arguments[0]);
+              }
+              return method.invoke(warehouse, arguments);
+            });
+    MaintenanceWorker worker =
+        new MaintenanceWorker(
+            openCatalog(
+                Catalog.builder().setObjectStore(store), () -> Instant.now().plus(clockOffset)),
+            new WorkerSettings(
+                Optional.empty(),
+                SHORT_INTERVAL,
+                2,
+                WorkerSettings.DEFAULT.temporaryDirectory(),
+                false,
+                Map.of()));
+    closer.register(worker::close);
+    worker.startMaintenance();
+    return worker;
+  }
+}
