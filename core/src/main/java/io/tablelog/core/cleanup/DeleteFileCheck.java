@@ -77,7 +77,7 @@ final class DeleteFileCheck {
   }
 
   private void collectKey(DataFile file) {
-    if (file.findDeletionVector().isPresent()) {
+    if (ExportKeys.hasDeleteFile(file)) {
       String path = file.getPhysicalPath();
       String location = path.startsWith(Upload.DATA_PREFIX) ? root.getTableLocation() + path : path;
       keyHashes.add(

@@ -1,7 +1,9 @@
 package io.tablelog.core.state;
 
 import com.google.common.base.Splitter;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
+import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.ExportManifest;
 import io.tablelog.core.format.ExportSegment;
@@ -27,6 +29,16 @@ public final class ExportKeys {
           DELETES_PREFIX + "[0-9]+-[0-9]+-[^/]+/[0-9]+-[0-9a-f]{16}\\.(parquet|puffin)");
 
   private ExportKeys() {}
+
+  /** Returns whether manifests and plans list {@code file}. A marker file has no live row. */
+  public static boolean isExported(DataFile file) {
+    return !MarkerFiles.isMarkerFile(file);
+  }
+
+  /** Returns whether manifests and plans list {@code file} with a delete file. */
+  public static boolean hasDeleteFile(DataFile file) {
+    return file.findDeletionVector().isPresent() && isExported(file);
+  }
 
   /** Returns whether {@code key} has the form of a delete file's. */
   public static boolean isDeleteFile(String key) {

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.ImmutableIntArray;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.parquet.deletion.PositionDeleteFiles;
 import io.tablelog.parquet.store.TaskUploads;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.planner.engine.Execution;
@@ -117,16 +118,21 @@ final class IncrementalResult {
     List<FileChange> changes = backlog.takeChanges();
     roundCount++;
     changes.forEach(change -> edits.cancelReplacement(change.getFile().getPhysicalPath()));
+    boolean createsDeleteFiles =
+        !isInHold
+            && changes.size() >= PositionDeleteFiles.MIN_PRECONVERTED_COUNT
+            && PositionDeleteFiles.hasExport(plan.engine().getTableStore());
     if (runsInDriver) {
-      runInDriver(isInHold ? plan.withHold() : plan, changes);
+      runInDriver(isInHold ? plan.withHold() : plan, changes, createsDeleteFiles);
     } else {
-      runOnExecutors(changes);
+      runOnExecutors(changes, createsDeleteFiles);
     }
   }
 
   /** Uploads updated rows, inserted rows and vectors at once, so that a round waits for one PUT. */
-  private void runInDriver(StatementPlan roundPlan, List<FileChange> changes) {
-    RowRemover remover = new RowRemover(roundPlan, roundCount > 1);
+  private void runInDriver(
+      StatementPlan roundPlan, List<FileChange> changes, boolean createsDeleteFiles) {
+    RowRemover remover = new RowRemover(roundPlan, roundCount > 1, createsDeleteFiles);
     SourceLookup lookup = changes.isEmpty() ? SourceIndex.EMPTY : source.rows().openDriverLookup();
     try (MatchTask task = MatchTask.createInDriver(roundPlan, lookup, driverOpener, changes)) {
       MatchTask.Effects effects = task.examineRows();
@@ -142,12 +148,12 @@ final class IncrementalResult {
     }
   }
 
-  private void runOnExecutors(List<FileChange> changes) {
+  private void runOnExecutors(List<FileChange> changes, boolean createsDeleteFiles) {
     var assignments = TaskAssignment.assignLookups(changes, plan, source, execution);
     List<MatchTask.Result> results =
         runWritingTasks(
             "Changing rows",
-            MatchTask.createTasks(sharePlan(), assignments),
+            MatchTask.createTasks(sharePlan(), assignments, createsDeleteFiles),
             result ->
                 Iterables.concat(
                     result.writes().outputs(),

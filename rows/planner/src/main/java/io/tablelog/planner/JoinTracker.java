@@ -80,7 +80,9 @@ final class JoinTracker implements ReadTracker, AutoCloseable {
       Streams.forEachPair(
           assignments.stream(),
           execution
-              .runTasks("Joining the target", MatchTask.createTasks(sharedPlan, assignments))
+              .runTasks(
+                  "Joining the target",
+                  MatchTask.createTasks(sharedPlan, assignments, /* createsDeleteFiles= */ false))
               .stream(),
           (assignment, result) -> recounted.or(applyResult(assignment.inputs(), result)));
     } else if (!backlog.isEmpty()) {
@@ -91,7 +93,7 @@ final class JoinTracker implements ReadTracker, AutoCloseable {
               source.rows().openDriverLookup(),
               driverOpener,
               changes)) {
-        recounted.or(applyResult(changes, task.runBothSteps()));
+        recounted.or(applyResult(changes, task.runBothSteps(/* createsDeleteFiles= */ false)));
       }
     }
     return recounted;

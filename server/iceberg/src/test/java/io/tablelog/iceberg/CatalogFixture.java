@@ -73,6 +73,9 @@ abstract class CatalogFixture {
   /** Delays or fails a server's {@link ObjectStore#headObject} request. */
   volatile Function<String, CompletableFuture<Void>> headGate = key -> completedFuture(null);
 
+  /** Delays or fails a server's {@link ObjectStore#getRange} request. */
+  volatile Function<String, CompletableFuture<Void>> rangeGate = key -> completedFuture(null);
+
   private volatile Duration clockOffset = Duration.ZERO;
   private final Scheduler system = SystemScheduler.getInstance();
   final Scheduler scheduler =
@@ -100,6 +103,15 @@ abstract class CatalogFixture {
                     headGate
                         .apply((String) arguments[0])
                         .thenCompose(unused -> store.headObject((String) arguments[0]));
+                case "getRange" ->
+                    rangeGate
+                        .apply((String) arguments[0])
+                        .thenCompose(
+                            unused ->
+                                store.getRange(
+                                    (String) arguments[0],
+                                    (long) arguments[1],
+                                    (int) arguments[2]));
                 default -> method.invoke(store, arguments);
               });
   final EnginePool engines = new EnginePool(store, scheduler, EngineSettings.createDefault());

@@ -13,8 +13,10 @@ import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ManifestFile;
@@ -92,6 +94,26 @@ final class SharedExportTest extends CatalogFixture {
 
     writeGate = key -> failedFuture(new AssertionError(key));
     assertThat(planFiles(loadTable(startServer()).newScan())).isEqualTo(listExpectedFiles());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void convertsTheVectorsOfACommitWithOneReadAndNoRequestForASize(int icebergFormat) {
+    appendFiles(0, 1, 50);
+    startLoad(server, TABLE, icebergFormat).join();
+    deleteOneRowOfEachFile(Predicates.alwaysTrue());
+    Queue<String> requestedKeys = new ConcurrentLinkedQueue<>();
+    headGate =
+        key -> {
+          requestedKeys.add(key);
+          return completedFuture(null);
+        };
+    rangeGate = headGate;
+
+    BaseTable loaded = startLoad(server, TABLE, icebergFormat).join();
+
+    assertThat(planFiles(loaded.newScan())).isEqualTo(listExpectedFiles());
+    assertThat(requestedKeys).filteredOn(key -> key.contains(".puffin")).hasSize(1);
   }
 
   @Test

@@ -9,11 +9,11 @@ import io.tablelog.client.Append;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
-import io.tablelog.core.state.ExportKeys;
 import io.tablelog.storage.ObjectNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
@@ -100,9 +100,9 @@ final class SnapshotsTest extends CatalogFixture {
     deleteOneRowOfEachFile(Predicates.alwaysTrue());
     CompletableFuture<Void> conversionStarted = new CompletableFuture<>();
     CompletableFuture<Void> cleanupFinished = new CompletableFuture<>();
-    headGate =
+    rangeGate =
         key -> {
-          if (!key.contains(ExportKeys.DELETES_PREFIX)) {
+          if (!key.endsWith(DeletionVector.PATH_SUFFIX)) {
             return completedFuture(null);
           }
           conversionStarted.complete(null);

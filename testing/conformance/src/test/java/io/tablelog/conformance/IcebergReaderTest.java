@@ -14,10 +14,12 @@ import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Value;
+import io.tablelog.core.state.ExportKeys;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.importing.ImportMode;
+import io.tablelog.parquet.deletion.PositionDeleteFiles;
 import io.tablelog.parquet.format.ParquetFooter;
 import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
@@ -30,6 +32,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.FileScanTask;
@@ -44,6 +47,7 @@ import org.apache.iceberg.expressions.ExpressionUtil;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.Test;
@@ -276,6 +280,41 @@ class IcebergReaderTest {
     assertThat(readRowGroups(table, MisreadCase.NAN.filter)).hasSize(3);
     assertThat(readFromManifests(table, MisreadCase.NAN.filter))
         .hasSize(argument.equals("rewrite") ? 3 : 0);
+  }
+
+  @Test
+  void readsTheDeleteFilesThatALargeStatementWroteBeforeItsCommit() throws IOException {
+    Table table = engines.createTable("id int, day int", "day");
+    int dayCount = PositionDeleteFiles.MIN_PRECONVERTED_COUNT;
+    List<List<Object>> rows =
+        IntStream.range(0, 3 * dayCount)
+            .mapToObj(index -> createRow(index / dayCount, index % dayCount))
+            .toList();
+    engines.javaApi.appendRows(table, rows);
+    assertThat(engines.iceberg.loadTable(table).newScan().planFiles()).hasSize(dayCount);
+
+    engines.dataEngine.deleteRows(table, "id = 0").commitWithoutBatchId();
+
+    assertThat(table.getObjectStore().listObjects(ExportKeys.DELETES_PREFIX, "").join().objects())
+        .hasSize(dayCount);
+    assertThat(readRecords(IcebergGenerics.read(engines.iceberg.loadTable(table)).build()))
+        .map(record -> createRow(record.get(0), record.get(1)))
+        .containsExactlyInAnyOrderElementsOf(rows.subList(dayCount, rows.size()));
+  }
+
+  @Test
+  void exportsTheBoundsOfAPartitionColumn() throws IOException {
+    Table table = engines.createTable("id int, day int", "day");
+    engines.javaApi.appendRows(table, List.of(createRow(1, 7)));
+
+    org.apache.iceberg.DataFile file =
+        readRecords(engines.iceberg.loadTable(table).newScan().includeColumnStats().planFiles())
+            .get(0)
+            .file();
+
+    assertThat(file.lowerBounds().get(2))
+        .isEqualTo(file.upperBounds().get(2))
+        .isEqualTo(Conversions.toByteBuffer(Types.IntegerType.get(), 7));
   }
 
   @Test

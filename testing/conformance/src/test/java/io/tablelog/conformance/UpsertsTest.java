@@ -44,5 +44,8 @@ class UpsertsTest {
       assertThat(Streams.stream(records).map(record -> record.get(0) + "," + record.get(1)))
           .containsExactlyInAnyOrder("1,a", "2,b");
     }
+    org.apache.iceberg.Table exported = engines.iceberg.loadTable(table);
+    assertThat(exported.newScan().planFiles()).hasSize(2);
+    assertThat(exported.currentSnapshot().summary()).containsEntry("total-data-files", "2");
   }
 }

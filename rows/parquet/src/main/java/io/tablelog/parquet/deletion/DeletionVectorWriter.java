@@ -119,11 +119,7 @@ public final class DeletionVectorWriter {
                 .map(current -> Math.min(current.oldestDeletionTimeMs(), deletionTimeMs))
                 .orElse(deletionTimeMs),
             earlierParts);
-    String path = file.getPhysicalPath();
-    blobs.add(
-        new Blob(
-            ExternalStores.isAbsolute(path) ? path : store.getLocation(path),
-            vector.listParts().get(earlierParts.size())));
+    blobs.add(new Blob(getLocation(store, file), vector.listParts().get(earlierParts.size())));
     content.writeBytes(blob);
     if (content.size() >= TARGET_BYTE_COUNT) {
       uploadObject();
@@ -137,6 +133,11 @@ public final class DeletionVectorWriter {
       uploadObject();
     }
     return CompletableFuture.allOf(uploads.toArray(CompletableFuture<?>[]::new));
+  }
+
+  static String getLocation(ObjectStore tableStore, DataFile file) {
+    String path = file.getPhysicalPath();
+    return ExternalStores.isAbsolute(path) ? path : tableStore.getLocation(path);
   }
 
   private void uploadObject() {

@@ -9,6 +9,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.batch.BatchCodec;
 import io.tablelog.parquet.batch.ColumnLoop;
 import io.tablelog.parquet.batch.RowBatch;
+import io.tablelog.parquet.format.ExactFileNames;
 import io.tablelog.parquet.format.RowLineage;
 import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
@@ -327,7 +328,7 @@ public final class TableWriter implements AutoCloseable {
     FileEncoder file = requireNonNull(openFiles.get(partition));
     countMemory(file, -1);
     FileContent content = file.writeFooter();
-    String path = allocatePath.get();
+    String path = ExactFileNames.derivePath(allocatePath.get());
     DataFile description = file.describeFile(definition, path, partition);
     finishedFiles.add(description);
     if (smallFileListener != null && content.isSmall()) {

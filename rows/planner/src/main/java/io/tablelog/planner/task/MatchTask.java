@@ -107,7 +107,8 @@ public final class MatchTask implements AutoCloseable {
   /** Returns a task of the engine for each of {@code assignments}. */
   public static List<SerializableSupplier<Result>> createTasks(
       SerializableSupplier<StatementPlan> sharedPlan,
-      List<SourceRows.Assignment<FileChange>> assignments) {
+      List<SourceRows.Assignment<FileChange>> assignments,
+      boolean createsDeleteFiles) {
     List<SerializableSupplier<Result>> tasks = new ArrayList<>();
     for (SourceRows.Assignment<FileChange> assignment : assignments) {
       tasks.add(
@@ -119,15 +120,15 @@ public final class MatchTask implements AutoCloseable {
                     new FileOpener(sharedPlan.get()),
                     assignment.inputs(),
                     /* coreCount= */ 1)) {
-              return task.runBothSteps();
+              return task.runBothSteps(createsDeleteFiles);
             }
           });
     }
     return tasks;
   }
 
-  public Result runBothSteps() {
-    return new Result(examineRows(), finishWrites(new RowRemover(plan, false)));
+  public Result runBothSteps(boolean createsDeleteFiles) {
+    return new Result(examineRows(), finishWrites(new RowRemover(plan, false, createsDeleteFiles)));
   }
 
   /** Evaluates the rows. Their files are complete only after {@link #finishWrites}. */

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableMap;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
+import io.tablelog.parquet.deletion.PositionDeleteFiles;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.planner.engine.Prefetcher;
@@ -24,10 +25,17 @@ public final class RowRemover implements Serializable {
 
   private final StatementPlan plan;
   private final boolean prefersVectors;
+  private final boolean createsDeleteFiles;
 
   /** Creates a remover that, if it {@code prefersVectors}, copies only where the table requires. */
   public RowRemover(StatementPlan plan, boolean prefersVectors) {
+    this(plan, prefersVectors, false);
+  }
+
+  /** Creates a remover that, if it {@code createsDeleteFiles}, also exports each vector. */
+  public RowRemover(StatementPlan plan, boolean prefersVectors, boolean createsDeleteFiles) {
     this.plan = plan;
+    this.createsDeleteFiles = createsDeleteFiles;
     this.prefersVectors = prefersVectors;
   }
 
@@ -36,6 +44,7 @@ public final class RowRemover implements Serializable {
     DeletionVectorWriter vectors =
         new DeletionVectorWriter(plan.getStore(), plan.allocator()::allocateVectorPath);
     Map<String, List<DataFile>> replacements = new HashMap<>();
+    Map<DataFile, RoaringBitmap> positionsByFile = new HashMap<>();
     List<Removal> copied = new ArrayList<>();
     for (Removal removal : removals) {
       DataFile file = removal.file();
@@ -45,7 +54,9 @@ public final class RowRemover implements Serializable {
         copied.add(removal);
       } else {
         DeletionVector vector = vectors.addVector(file, removal.positions(), plan.startTimeMs());
-        replacements.put(file.getPhysicalPath(), List.of(file.withDeletionVector(vector)));
+        DataFile replacement = file.withDeletionVector(vector);
+        replacements.put(file.getPhysicalPath(), List.of(replacement));
+        positionsByFile.put(replacement, removal.positions());
       }
     }
     CompletableFuture<Void> upload = vectors.uploadVectors();
@@ -60,6 +71,9 @@ public final class RowRemover implements Serializable {
           removal -> replacements.put(removal.file().getPhysicalPath(), copies.takeNext()));
     }
     Transfers.awaitResult(upload);
+    if (createsDeleteFiles) {
+      PositionDeleteFiles.createFiles(plan.getStore(), positionsByFile);
+    }
     return ImmutableMap.copyOf(replacements);
   }
 

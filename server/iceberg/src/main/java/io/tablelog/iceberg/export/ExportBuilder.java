@@ -102,9 +102,19 @@ final class ExportBuilder {
     SegmentRewriter rewriter;
     if (ExportedTable.isReplayable(entries, throughVersion - afterVersion)) {
       Set<DataFile> changedFiles = new TreeSet<>(other.recentFiles());
+      Set<DataFile> addedFiles = new TreeSet<>();
       for (Entry entry : entries) {
-        table.loadFiles(entry.getData().getRemoved()).forEach(changedFiles::add);
-        table.loadFiles(entry.getData().getAdded()).forEach(changedFiles::add);
+        for (DataFile removed : table.loadFiles(entry.getData().getRemoved())) {
+          changedFiles.add(removed);
+          addedFiles.remove(removed);
+        }
+        for (DataFile added : table.loadFiles(entry.getData().getAdded())) {
+          changedFiles.add(added);
+          addedFiles.add(added);
+        }
+      }
+      if (throughVersion == header.getVersion()) {
+        table.resources().vectors().convertNewVectors(addedFiles, layout);
       }
       changedFiles.forEach(file -> changedIndexes.set(other.findSegment(file)));
       rewriter = createRewriter(other, changedFiles);
@@ -136,6 +146,7 @@ final class ExportBuilder {
           .loadFiles(entry.getData().getAdded())
           .forEach(file -> recentFiles.add(statistics.projectFile(file)));
     }
+    table.resources().vectors().convertNewVectors(recentFiles, layout);
     // The recent files share one manifest, and so one partition specification.
     if (layout.getSpecs().size() > 1
         && recentFiles.stream().mapToInt(file -> layout.getSpec(file).specId()).distinct().count()

@@ -14,6 +14,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
 import io.tablelog.iceberg.metadata.MisreadFiles;
+import io.tablelog.parquet.format.ExactFileNames;
 import io.tablelog.parquet.format.FileProfile;
 import io.tablelog.parquet.format.FileRanges;
 import io.tablelog.parquet.format.ParquetFooter;
@@ -28,8 +29,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Finds the files of a manifest whose {@link FileProfile} is not exact. The log records neither a
- * file's profile nor the release that wrote it, so this reads the files. Thread-safe.
+ * Finds the files of a manifest whose {@link FileProfile} is not exact. It reads those whose
+ * {@linkplain ExactFileNames names} do not say so. Thread-safe.
  */
 public final class MisreadFileSearch {
   /** In a table with more files or bytes, a sample of about this size is inspected. */
@@ -90,8 +91,13 @@ public final class MisreadFileSearch {
         if (isSampled || imported.isEmpty()) {
           imported.add(new Inspection(file, isSampled));
         }
-      } else if (isSampled && floatFields.stream().anyMatch(field -> mayHaveZero(file, field))) {
-        written.add(new Inspection(file, true));
+      } else if (!ExactFileNames.isExact(file)
+          && floatFields.stream().anyMatch(field -> mayHaveZero(file, field))) {
+        if (isSampled) {
+          written.add(new Inspection(file, true));
+        } else {
+          skipped.setSeverity(MisreadFile.Severity.UNINSPECTED);
+        }
       }
     }
     return MisreadFiles.findMostSevere(

@@ -255,13 +255,22 @@ public final class IcebergLayout {
         putBound(upperBounds, field, column.upperBound());
       }
     }
-    // Iceberg orders a null partition value first, so Trino would return it for "less than".
     Partition partition = file.getPartition();
     List<org.apache.iceberg.PartitionField> partitionFields = getSpec(file).fields();
     for (int index = 0; index < partitionFields.size(); index++) {
-      if (partition.getValue(index) == null) {
-        valueCounts.put(partitionFields.get(index).sourceId(), file.getPhysicalRowCount());
-        nullCounts.put(partitionFields.get(index).sourceId(), file.getPhysicalRowCount());
+      Field field = definition.getSchema().getField(partitionFields.get(index).sourceId());
+      Value value = partition.getValue(index);
+      if (value == null) {
+        // Iceberg orders a null partition value first, so Trino would return it for "less than".
+        valueCounts.put(field.id(), file.getPhysicalRowCount());
+        nullCounts.put(field.id(), file.getPhysicalRowCount());
+      } else if (partitionFields.get(index).transform().isIdentity()
+          && !field.type().isFloatingPoint()) {
+        // Spark answers min, max and count of a partition column only from these.
+        valueCounts.put(field.id(), file.getPhysicalRowCount());
+        nullCounts.put(field.id(), 0L);
+        putBound(lowerBounds, field, value);
+        putBound(upperBounds, field, value);
       }
     }
     return new Metrics(

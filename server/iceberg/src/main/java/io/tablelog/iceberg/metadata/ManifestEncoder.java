@@ -2,6 +2,7 @@ package io.tablelog.iceberg.metadata;
 
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.ExportManifest;
+import io.tablelog.core.state.ExportKeys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -29,17 +30,20 @@ public record ManifestEncoder(IcebergLayout layout, long version, ExportFiles ou
   private static final String SUFFIX = ".avro";
 
   /** Writes a data manifest. The result lacks its digest. */
-  public ExportManifest.Builder writeDataFiles(List<DataFile> sortedFiles) {
+  public ExportManifest.Builder writeDataFiles(List<DataFile> segmentFiles) {
+    List<DataFile> sortedFiles = segmentFiles.stream().filter(ExportKeys::isExported).toList();
     ExportManifest.Builder totals =
         ExportManifest.newBuilder()
             .setRowCount(sortedFiles.stream().mapToLong(DataFile::getPhysicalRowCount).sum())
             .setByteCount(sortedFiles.stream().mapToLong(DataFile::getByteCount).sum())
             .addAllImportedNullFieldIds(layout.listImportedNullIds(sortedFiles));
     return writeManifest(
-        new DataManifests(layout, getSpec(sortedFiles)).encodeManifest(sortedFiles, version),
-        ManifestContent.DATA,
-        sortedFiles,
-        totals);
+            new DataManifests(layout, getSpec(sortedFiles)).encodeManifest(sortedFiles, version),
+            ManifestContent.DATA,
+            sortedFiles,
+            totals)
+        .setFileCount(segmentFiles.size())
+        .setOmittedFileCount(segmentFiles.size() - sortedFiles.size());
   }
 
   /** Writes the manifest of the {@code deleteFiles} of {@code sortedFiles}. It lacks its digest. */
@@ -79,7 +83,7 @@ public record ManifestEncoder(IcebergLayout layout, long version, ExportFiles ou
             content,
             version,
             hasData
-                ? files.stream().mapToLong(DataManifests::getSequenceNumber).min().orElseThrow()
+                ? files.stream().mapToLong(DataManifests::getSequenceNumber).min().orElse(version)
                 : version,
             files.size(),
             totals.getRowCount(),

@@ -74,7 +74,9 @@ public record SnapshotHistory(List<ExportSnapshot> snapshots, Map<Integer, Strin
         .setNextRowId(header.getNextRowId())
         .setSchemaId((int) (header.getDefinitionVersion() % SCHEMA_ID_LIMIT))
         .setManifestListKey(output.startWrite(".avro", list))
-        .putTotals(TOTAL_DATA_FILES_PROP, sumValues(data, ExportManifest::getFileCount))
+        .putTotals(
+            TOTAL_DATA_FILES_PROP,
+            sumValues(data, manifest -> manifest.getFileCount() - manifest.getOmittedFileCount()))
         .putTotals(TOTAL_RECORDS_PROP, sumValues(data, ExportManifest::getRowCount))
         .putTotals(TOTAL_DELETE_FILES_PROP, sumValues(deletes, ExportManifest::getFileCount))
         .putTotals(TOTAL_POS_DELETES_PROP, sumValues(deletes, ExportManifest::getRowCount))

@@ -1,16 +1,21 @@
 package io.tablelog.iceberg.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.groupingBy;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.state.ExportKeys;
+import io.tablelog.iceberg.metadata.DeleteFileStore.Sizes;
 import io.tablelog.parquet.deletion.DeletionVectorReader;
-import io.tablelog.storage.CreateResult;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StoredObject;
 import java.io.ByteArrayInputStream;
@@ -19,13 +24,17 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
@@ -35,6 +44,7 @@ import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.StructLike;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Converts deletion vectors to Iceberg's delete files, one for each data file. The key of a delete
@@ -54,8 +64,17 @@ public final class VectorConverter {
   /** Bounds how long a plan names a delete file that the store has lost. */
   private static final Duration MAX_CACHE_AGE = Duration.ofHours(1);
 
-  /** The size of each delete file that is stored or being converted, by location. */
-  private final AsyncCache<String, Long> byteCounts =
+  /** A listing costs about as much as this many requests for sizes. */
+  private static final int MIN_LISTED_COUNT = 12;
+
+  /** A listing only saves writes, so a load does not wait for a slow one. */
+  private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The vectors of a batch that are close in one object share a read. */
+  private static final int BATCH_SIZE = 64;
+
+  /** The sizes of each delete file that is stored or being converted, by location. */
+  private final AsyncCache<String, Sizes> sizesByLocation =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumSize(MAX_CACHED_COUNT)
@@ -67,36 +86,53 @@ public final class VectorConverter {
 
   private final Executor encoders;
 
+  private record Conversion(DataFile file, CompletableFuture<Sizes> result) {}
+
   public VectorConverter(Executor encoders) {
     this.encoders = encoders;
   }
 
-  /** Returns those of {@code files} that have a deletion vector. */
-  public static List<DataFile> listFilesWithVectors(List<DataFile> files) {
-    return files.stream().filter(file -> file.findDeletionVector().isPresent()).toList();
+  /** Returns those of {@code files} that an export lists with a delete file. */
+  public static List<DataFile> listFilesWithVectors(Collection<DataFile> files) {
+    return files.stream().filter(ExportKeys::hasDeleteFile).toList();
+  }
+
+  /**
+   * Starts to convert those vectors of {@code addedFiles} that share an object with many others.
+   * One listing for each object finds the delete files that their writer or another server has
+   * stored. Blocks.
+   */
+  public void convertNewVectors(Collection<DataFile> addedFiles, IcebergLayout layout) {
+    List<List<DataFile>> groups =
+        groupByObject(listUnknownFiles(listFilesWithVectors(addedFiles), layout)).stream()
+            .filter(files -> files.size() >= MIN_LISTED_COUNT)
+            .toList();
+    Futures.mapConcurrently(
+            groups, MAX_CONCURRENT_COUNT, files -> listUnconvertedFiles(files, layout))
+        .join()
+        .forEach(
+            files -> startConversions(files, layout, file -> completedFuture(Optional.empty())));
   }
 
   /** Returns a stored delete file for each of {@code files}, which all have a vector. Blocks. */
   public List<DeleteFile> convertVectors(List<DataFile> files, IcebergLayout layout) {
-    List<String> keys = files.stream().map(file -> getKey(file, layout)).toList();
-    List<CompletableFuture<Long>> conversions = new ArrayList<>();
-    for (int index = 0; index < files.size(); index++) {
-      conversions.add(getByteCount(keys.get(index), files.get(index), layout));
-    }
-    List<Long> storedByteCounts = Futures.collectResults(conversions).join();
+    DeleteFileStore store = new DeleteFileStore(layout);
+    Map<DataFile, CompletableFuture<Sizes>> conversions =
+        startConversions(files, layout, store::findFile);
     List<FileMetadata.Builder> builders =
         layout.getSpecs().stream()
             .map(spec -> FileMetadata.deleteFileBuilder(spec).ofPositionDeletes())
             .toList();
     Function<DataFile, StructLike> partitions = layout.createPartitionConverter();
     List<DeleteFile> deleteFiles = new ArrayList<>();
-    for (int index = 0; index < files.size(); index++) {
-      FileMetadata.Builder builder = builders.get(layout.getSpec(files.get(index)).specId());
+    for (DataFile file : files) {
+      Sizes sizes = requireNonNull(conversions.get(file)).join();
+      FileMetadata.Builder builder = builders.get(layout.getSpec(file).specId());
       builder
-          .withPath(layout.getLocation(keys.get(index)))
-          .withFileSizeInBytes(storedByteCounts.get(index))
-          .withPartition(partitions.apply(files.get(index)));
-      deleteFiles.add(describeVector(files.get(index), layout, builder));
+          .withPath(getLocation(file, layout))
+          .withFileSizeInBytes(sizes.byteCount())
+          .withPartition(partitions.apply(file));
+      deleteFiles.add(describeVector(file, sizes, layout, builder));
     }
     return deleteFiles;
   }
@@ -106,12 +142,7 @@ public final class VectorConverter {
    * are cached. That saves a request for each of them. Blocks.
    */
   public void prefetchByteCounts(List<DataFile> files, String manifestKey, IcebergLayout layout) {
-    long unknownCount =
-        files.stream()
-            .filter(
-                file -> byteCounts.getIfPresent(layout.getLocation(getKey(file, layout))) == null)
-            .count();
-    if (unknownCount > MIN_PREFETCHED_COUNT) {
+    if (listUnknownFiles(files, layout).size() > MIN_PREFETCHED_COUNT) {
       layout.getStore().getObject(manifestKey).join().ifPresent(this::cacheByteCounts);
     }
   }
@@ -119,7 +150,7 @@ public final class VectorConverter {
   /** Discards the cached sizes of one table's delete files. */
   public void invalidateTable(ObjectStore tableStore) {
     String prefix = tableStore.getLocation(ExportKeys.DELETES_PREFIX);
-    byteCounts.asMap().keySet().removeIf(location -> location.startsWith(prefix));
+    sizesByLocation.asMap().keySet().removeIf(location -> location.startsWith(prefix));
   }
 
   private void cacheByteCounts(StoredObject manifest) {
@@ -128,94 +159,115 @@ public final class VectorConverter {
             new ByteArrayInputStream(manifest.bytes()), new GenericDatumReader<>())) {
       for (GenericRecord entry : entries) {
         GenericRecord file = (GenericRecord) entry.get("data_file");
-        byteCounts.put(
-            file.get("file_path").toString(),
-            completedFuture((Long) file.get("file_size_in_bytes")));
+        Sizes sizes =
+            new Sizes(
+                (Long) file.get("file_size_in_bytes"),
+                file.hasField("content_size_in_bytes")
+                    ? (Long) file.get("content_size_in_bytes")
+                    : 0);
+        sizesByLocation.put(file.get("file_path").toString(), completedFuture(sizes));
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
   }
 
-  private CompletableFuture<Long> getByteCount(String key, DataFile file, IcebergLayout layout) {
-    CompletableFuture<Long> conversion = new CompletableFuture<>();
-    CompletableFuture<Long> shared =
-        byteCounts.get(layout.getLocation(key), (location, executor) -> conversion);
-    if (shared == conversion) {
-      permits.acquireUninterruptibly();
+  private List<DataFile> listUnknownFiles(List<DataFile> files, IcebergLayout layout) {
+    return files.stream()
+        .filter(file -> sizesByLocation.getIfPresent(getLocation(file, layout)) == null)
+        .toList();
+  }
+
+  private static Collection<List<DataFile>> groupByObject(List<DataFile> files) {
+    return files.stream()
+        .collect(groupingBy(file -> file.findDeletionVector().orElseThrow().path()))
+        .values();
+  }
+
+  /** Also caches the sizes of the listed files, unless a manifest needs those of their blobs. */
+  private CompletableFuture<List<DataFile>> listUnconvertedFiles(
+      List<DataFile> filesOfObject, IcebergLayout layout) {
+    DeleteFileStore store = new DeleteFileStore(layout);
+    return store
+        .listSiblings(filesOfObject.get(0), "")
+        .completeOnTimeout(Map.of(), LISTING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .thenApply(
+            byteCounts -> {
+              List<DataFile> unconverted = new ArrayList<>();
+              for (DataFile file : filesOfObject) {
+                Long byteCount = byteCounts.get(store.getKey(file));
+                if (byteCount == null) {
+                  unconverted.add(file);
+                } else if (!layout.hasDeletionVectors()) {
+                  sizesByLocation.put(
+                      getLocation(file, layout), completedFuture(new Sizes(byteCount, 0)));
+                }
+              }
+              return unconverted;
+            });
+  }
+
+  @CanIgnoreReturnValue
+  private Map<DataFile, CompletableFuture<Sizes>> startConversions(
+      List<DataFile> files,
+      IcebergLayout layout,
+      Function<DataFile, CompletableFuture<Optional<Sizes>>> findFile) {
+    Map<DataFile, CompletableFuture<Sizes>> conversions = new HashMap<>();
+    for (List<DataFile> filesOfObject : groupByObject(files)) {
+      for (List<DataFile> batch : Lists.partition(filesOfObject, BATCH_SIZE)) {
+        List<Conversion> started = new ArrayList<>();
+        for (DataFile file : batch) {
+          CompletableFuture<Sizes> result = new CompletableFuture<>();
+          CompletableFuture<Sizes> shared =
+              sizesByLocation.get(getLocation(file, layout), (location, executor) -> result);
+          conversions.put(file, shared);
+          if (shared == result) {
+            started.add(new Conversion(file, result));
+          }
+        }
+        if (!started.isEmpty()) {
+          convertBatch(started, layout, findFile);
+        }
+      }
+    }
+    return conversions;
+  }
+
+  private void convertBatch(
+      List<Conversion> batch,
+      IcebergLayout layout,
+      Function<DataFile, CompletableFuture<Optional<Sizes>>> findFile) {
+    permits.acquireUninterruptibly(batch.size());
+    Supplier<CompletableFuture<List<RoaringBitmap>>> vectors =
+        Suppliers.memoize(
+            () ->
+                new DeletionVectorReader(layout.getStore())
+                    .readVectors(Lists.transform(batch, Conversion::file)));
+    for (int index = 0; index < batch.size(); index++) {
+      Conversion conversion = batch.get(index);
+      int vectorIndex = index;
+      Function<List<RoaringBitmap>, CompletableFuture<Sizes>> createFile =
+          bitmaps ->
+              new DeleteFileStore(layout).createFile(conversion.file(), bitmaps.get(vectorIndex));
       Futures.observeOutcome(
-          Futures.callOperation(() -> findOrCreateFile(key, file, layout))
-              .whenComplete((byteCount, failure) -> permits.release()),
-          conversion::complete,
-          conversion::completeExceptionally);
+          Futures.callOperation(() -> findFile.apply(conversion.file()))
+              .thenCompose(
+                  stored ->
+                      stored.isPresent()
+                          ? completedFuture(stored.get())
+                          : vectors.get().thenComposeAsync(createFile, encoders))
+              .whenComplete((sizes, failure) -> permits.release()),
+          conversion.result()::complete,
+          conversion.result()::completeExceptionally);
     }
-    return shared;
   }
 
-  private CompletableFuture<Long> findOrCreateFile(
-      String key, DataFile file, IcebergLayout layout) {
-    ObjectStore store = layout.getStore();
-    return store
-        .headObject(key)
-        .thenCompose(
-            stored ->
-                stored.isPresent()
-                    ? repairIfTruncated(key, stored.get().byteCount(), file, layout)
-                    : encodeFile(file, layout).thenCompose(bytes -> createFile(store, key, bytes)));
-  }
-
-  private CompletableFuture<Long> repairIfTruncated(
-      String key, long byteCount, DataFile file, IcebergLayout layout) {
-    ObjectStore store = layout.getStore();
-    byte[] magic = (layout.hasDeletionVectors() ? "PFA1" : "PAR1").getBytes(UTF_8);
-    CompletableFuture<byte[]> lastBytes =
-        byteCount <= magic.length
-            ? completedFuture(new byte[0])
-            : store.getRange(key, byteCount - magic.length, magic.length);
-    return lastBytes.thenCompose(
-        stored ->
-            Arrays.equals(stored, magic)
-                ? completedFuture(byteCount)
-                : encodeFile(file, layout)
-                    .thenCompose(
-                        bytes ->
-                            store.putObject(key, bytes).thenApply(unused -> (long) bytes.length)));
-  }
-
-  /** A concurrent server may be of another release, which encodes other bytes. */
-  private static CompletableFuture<Long> createFile(ObjectStore store, String key, byte[] bytes) {
-    return store
-        .createIfAbsent(key, bytes)
-        .thenCompose(
-            result ->
-                result == CreateResult.CREATED
-                    ? completedFuture((long) bytes.length)
-                    : store.headObject(key).thenApply(stored -> stored.orElseThrow().byteCount()));
-  }
-
-  private CompletableFuture<byte[]> encodeFile(DataFile file, IcebergLayout layout) {
-    String location = layout.getLocation(file);
-    if (!layout.hasDeletionVectors()) {
-      return new DeletionVectorReader(layout.getStore())
-          .readVector(file)
-          .thenApplyAsync(
-              positions -> DeleteFileEncoder.encodePositions(location, positions), encoders);
-    }
-    DeletionVector vector = file.findDeletionVector().orElseThrow();
-    return layout
-        .getStore()
-        .getRange(vector.path(), vector.offset(), Math.toIntExact(vector.byteCount()))
-        .thenApplyAsync(
-            blob -> DeleteFileEncoder.encodePuffin(location, blob, vector.cardinality()), encoders);
-  }
-
-  private static String getKey(DataFile file, IcebergLayout layout) {
-    return ExportKeys.getDeleteFileKey(
-        file.findDeletionVector().orElseThrow(), layout.getLocation(file), layout.getFormat());
+  private static String getLocation(DataFile file, IcebergLayout layout) {
+    return layout.getLocation(new DeleteFileStore(layout).getKey(file));
   }
 
   private static DeleteFile describeVector(
-      DataFile file, IcebergLayout layout, FileMetadata.Builder builder) {
+      DataFile file, Sizes sizes, IcebergLayout layout, FileMetadata.Builder builder) {
     DeletionVector vector = file.findDeletionVector().orElseThrow();
     String location = layout.getLocation(file);
     builder.withReferencedDataFile(location);
@@ -223,8 +275,8 @@ public final class VectorConverter {
       return builder
           .withFormat(FileFormat.PUFFIN)
           .withRecordCount(vector.cardinality())
-          .withContentOffset(DeleteFileEncoder.BLOB_OFFSET)
-          .withContentSizeInBytes(vector.byteCount())
+          .withContentOffset(DeleteFileStore.BLOB_OFFSET)
+          .withContentSizeInBytes(sizes.blobByteCount())
           .build();
     }
     // Readers that predate referenced_data_file find the data file by these bounds.

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.index.FilePage;
 import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.state.ExportKeys;
 import io.tablelog.iceberg.metadata.IcebergLayout;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -52,8 +53,10 @@ record PlanEncoder(
       json.writeArrayFieldStart("file-scan-tasks");
       while (index < files.size() && output.size() < RESPONSE_BYTE_COUNT) {
         io.tablelog.core.file.DataFile file = files.get(index++);
-        int deleteIndex = file.findDeletionVector().isPresent() ? deleteCount++ : -1;
-        writeTask(json, converter.apply(file), deleteIndex, layout, residuals.getFilter(file));
+        if (ExportKeys.isExported(file)) {
+          int deleteIndex = ExportKeys.hasDeleteFile(file) ? deleteCount++ : -1;
+          writeTask(json, converter.apply(file), deleteIndex, layout, residuals.getFilter(file));
+        }
       }
       json.writeEndArray();
       json.writeArrayFieldStart("delete-files");
