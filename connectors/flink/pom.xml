@@ -172,6 +172,7 @@
               <excludes>
                 <!-- Their savepoints are Flink 2.3's. -->
                 <exclude>StateVersion*Test</exclude>
+                <exclude>UnalignedSavepointTest</exclude>
               </excludes>
               <reportNameSuffix>flink-${flink.other.version}</reportNameSuffix>
               <systemPropertyVariables>
