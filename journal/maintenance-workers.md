@@ -119,3 +119,22 @@ Every worker polled every table, with about 28 requests for each poll.
 
 Only the last was built. Its cost is that a direct writer's table, if no server reads it, waits hours for its first compaction among 10,000 tables.
 Cleanup still makes a daily pass over each table that has had a commit, but now on one server instead of all, and spread over the hour.
+
+## Measurements of both changes
+
+These are single, model-made runs on 8 shared cores with the `s3-standard` profile and two servers' default workers. The host's load average was 40 to 130 on 32 cores in all runs except the earlier build's two of the engine benchmark, and workers have a low priority.
+Times therefore say little. The earlier build is `bb195c95`, and the later ones include other changes. The gains of the policy, the step rate and the prefetch of 256 files were not measured apart.
+
+| Load | Figure | Before | After |
+|---|---|---|---|
+| `HotPartition 45 10000`: 15 appends a second | Files, p50 / p90 / maximum | 102 / 169 / 200 | 17 / 23 / 29 |
+| | Compactions, each one PUT and three log records | 5 | 42 |
+| | Rewritten, and so retained, bytes for each appended byte in those 45 s | 0.70 | 2.16 |
+| Its backlog of 10,000 files | Files a second | 278 | 448 |
+| Engine benchmark, `--streams-only`, 4 million rows, 60 s | Spark's files, p50 / maximum | 83 / 396 | 30 / 59, in a run whose Flink jobs did not finish in time |
+| | Trino's requests, p50 | 32 | 24, in that run |
+| `--preset upserts --upserters 100` | Spark's files, p50 / maximum | 22 / 43 | 12 / 23; with the pipelined sequencer, 20 / 35 |
+| | Upsert p50, ms | 743 | 1,359; 1,153 |
+| `--other-tables 3000 --active-tables 50` | Idle requests a second | not run | 8 |
+
+The target of 3,000 files a second is missed, and the maximum exceeds 20 files. Whether the slower upserts come from the host or from the compactions' holds is not known. The other tables were empty, and the idle window of 25 s has no daily cleanup.
