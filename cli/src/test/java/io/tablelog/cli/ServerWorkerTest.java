@@ -23,8 +23,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -64,7 +66,7 @@ class ServerWorkerTest {
   @ParameterizedTest
   @CsvSource({"chain.pem, server", "'', ''"})
   void compactsWithTlsAndTokens(String caFile, String expectedPrincipal) throws Exception {
-    appendTier(0);
+    appendTier(0, "");
     writeCredentials("secret");
 
     var unused =
@@ -93,8 +95,11 @@ class ServerWorkerTest {
     engine.deleteRows(table, "id = -2").commitWithoutBatchId();
     DataFile oversized = Iterables.getOnlyElement(listFiles(0));
     assertThat(oversized.getDeletedRowCount()).isOne();
-    appendTier(0);
-    appendTier(1);
+    // A merge takes the smallest files, so the neighbors must be larger than the compressed text.
+    byte[] padding = new byte[(int) oversized.getByteCount()];
+    new Random(1).nextBytes(padding);
+    appendTier(0, HexFormat.of().formatHex(padding));
+    appendTier(1, "");
 
     URI metrics = startServer(Map.of(), "--worker-java-option=-Xmx96m");
     waitForCompaction(0);
@@ -151,10 +156,10 @@ class ServerWorkerTest {
     return URI.create(endpoint + "/metrics");
   }
 
-  private void appendTier(int partition) {
+  private void appendTier(int partition, String text) {
     for (int id = 0; id < TIER_FILE_COUNT; id++) {
       engine
-          .appendRows(table, RowSource.ofRows(List.of(List.of(id, "", partition))))
+          .appendRows(table, RowSource.ofRows(List.of(List.of(id, text, partition))))
           .commitWithoutBatchId();
     }
   }
