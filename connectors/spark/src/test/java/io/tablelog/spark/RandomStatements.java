@@ -24,7 +24,12 @@ final class RandomStatements {
     }
   }
 
-  record Statement(String sql, UnaryOperator<List<TableRow>> effect) {}
+  record Statement(String sql, UnaryOperator<List<TableRow>> effect) {
+    /** Such a statement cannot catch up, so it needs a reservation to commit beside appends. */
+    boolean countsTargetRows() {
+      return sql.contains("count(*) FROM t");
+    }
+  }
 
   private record Condition(String sql, BiPredicate<TableRow, TableRow> test) {}
 

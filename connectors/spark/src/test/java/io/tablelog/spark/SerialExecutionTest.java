@@ -113,7 +113,11 @@ class SerialExecutionTest extends SparkFixture {
   private void commitStatement(SparkSession session, Statement statement) {
     session.conf().set("spark.tablelog.writer-id", UUID.randomUUID().toString());
     session.conf().set("spark.tablelog.batch-number", 0);
+    if (statement.countsTargetRows()) {
+      session.conf().set("spark.tablelog.rerunReservation", "10s");
+    }
     session.sql(statement.sql());
+    session.conf().unset("spark.tablelog.rerunReservation");
     statementsByVersion.put(
         Long.parseLong(session.conf().get("spark.tablelog.lastCommit.version")), statement);
   }
