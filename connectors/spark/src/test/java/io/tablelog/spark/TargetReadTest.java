@@ -77,6 +77,8 @@ class TargetReadTest extends SparkFixture {
         "INSERT INTO t SELECT * FROM s WHERE id NOT IN (SELECT nullif(id, -2) FROM t)",
         "INSERT INTO t SELECT s.* FROM s LEFT JOIN t USING (id) WHERE t.v IS NULL OR t.v > s.v",
         "INSERT INTO t SELECT * FROM s WHERE ts > (SELECT max(ts) FROM t)",
+        "INSERT INTO t SELECT * FROM s WHERE ts > (SELECT ifnull(max(ts), 0) FROM t)",
+        "INSERT INTO t SELECT * FROM s WHERE timestamp_seconds(ts) > timestamp_seconds((SELECT max(ts) FROM t)) - INTERVAL 2 SECONDS",
         "WITH n AS (SELECT * FROM s WHERE (SELECT coalesce(max(ts), -1) FROM t WHERE ts > 5) - 2 <= ts) INSERT INTO t SELECT n.* FROM n JOIN range(25) r ON r.id = n.id ANTI JOIN t ON t.id = n.id",
         "MERGE INTO t USING (SELECT * FROM s WHERE ts > (SELECT max(ts) FROM t))"
             + UPSERT
@@ -110,6 +112,37 @@ class TargetReadTest extends SparkFixture {
     checkSerialResult(append);
     assertThat(catalog.loadTable("t").findBatch(BatchId.of("loader", 7)).orElseThrow().version())
         .isEqualTo(getVersion("t"));
+  }
+
+  @Test
+  void catchesUpWithTheMaximumOfAView() {
+    setConcurrentStatements(this::generateStatements);
+    checkSerialResult(
+        table ->
+            runSql(
+                "CREATE OR REPLACE TEMP VIEW loaded AS SELECT ts latest, v FROM " + table,
+                "INSERT INTO %s SELECT * FROM s WHERE ts > (SELECT max(latest) FROM loaded WHERE v = 1)"
+                    .formatted(table)));
+    assertThat(evaluationCount).hasValue(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", 'sequence-column' = 'ts'"})
+  void catchesUpWithUpsertsAndDeletesByKey(String sequenceProperty) {
+    runSql("ALTER TABLE t SET TBLPROPERTIES ('primary-key' = 'id'%s)".formatted(sequenceProperty));
+    String upsert = "INSERT INTO t WITH ('upsert' = 'true', 'operation-column' = 'op') BY NAME ";
+    setConcurrentStatements(
+        run ->
+            List.of(
+                upsert
+                    + "SELECT id * 5 + %s id, %s ts, 'u' op FROM range(6)".formatted(run, 6 * run),
+                upsert + "SELECT id * 8 + %s id, 25 ts, 'd' op FROM range(4)".formatted(2 * run)));
+    checkSerialResult(
+        table ->
+            runSql(
+                "INSERT INTO %1$s SELECT * FROM s WHERE id > 0 AND ts > (SELECT max(ts) FROM %1$s) AND id NOT IN (SELECT id FROM %1$s)"
+                    .formatted(table)));
+    assertThat(evaluationCount).hasValue(2);
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
@@ -23,6 +24,7 @@ import org.apache.spark.sql.catalyst.expressions.EqualNullSafe;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.RowOrdering;
+import org.apache.spark.sql.catalyst.expressions.RuntimeReplaceable;
 import org.apache.spark.sql.catalyst.expressions.ScalarSubquery;
 import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression;
@@ -90,13 +92,21 @@ final class ExtremumSubqueries {
                         .orElse(node)
                     : node);
     Expression initial =
-        Expressions.transformNodes(current, node -> initialValues.getOrDefault(node, node));
+        expandFunctions(
+            Expressions.transformNodes(current, node -> initialValues.getOrDefault(node, node)));
     return !current.references().isEmpty()
             && initial.foldable()
             && RowOrdering.isOrderable(initial.dataType())
             && TargetScan.isEvaluable(current, target)
         ? Optional.of(new Threshold(current, initial))
         : Optional.empty();
+  }
+
+  /** Functions such as nvl and the subtraction of an interval are foldable only when expanded. */
+  private static Expression expandFunctions(Expression node) {
+    return node instanceof RuntimeReplaceable call
+        ? expandFunctions(call.replacement())
+        : node.mapChildren(ExtremumSubqueries::expandFunctions);
   }
 
   private Optional<Expression> convertSubquery(ScalarSubquery subquery, LogicalPlan plan) {
@@ -133,17 +143,20 @@ final class ExtremumSubqueries {
   private Optional<Expression> convertCall(
       AggregateExpression call, TargetScan scan, Expression query) {
     Expression function = call.aggregateFunction();
-    if (!((function instanceof Max || function instanceof Min)
-        && call.filter().isEmpty()
-        && scan.inlineAliases(function.children().head()) instanceof Attribute column)) {
+    if (!((function instanceof Max || function instanceof Min) && call.filter().isEmpty())) {
+      return Optional.empty();
+    }
+    // A view casts each column to its own type, which the optimizer undoes.
+    Expression argument = scan.inlineAliases(function.children().head());
+    UnaryOperator<Expression> optimizer =
+        ExpressionOptimizer.createOptimizer(Stream.of(argument, scan.filter()));
+    if (!(optimizer.apply(argument) instanceof Attribute column)) {
       return Optional.empty();
     }
     Schema schema = target.getSchema();
     Field field = schema.getField(column.name());
-    Expression filter =
-        ExpressionOptimizer.createOptimizer(Stream.of(scan.filter())).apply(scan.filter());
     // Spark's maximum distinguishes -0.0 from 0.0, and a Value does not.
-    return new RowCondition(schema, filter)
+    return new RowCondition(schema, optimizer.apply(scan.filter()))
         .convertExactly(schema)
         .filter(unused -> !field.type().isNested() && !field.type().isFloatingPoint())
         .map(
