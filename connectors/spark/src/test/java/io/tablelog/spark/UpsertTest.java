@@ -224,6 +224,19 @@ class UpsertTest extends SparkFixture {
         .isInstanceOf(CommitConflictException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {COLLECTED, SHARDED})
+  void refusesOverwriteFromCollectedRowsOnlyAfterUpsertOfOtherSession(String shardSize)
+      throws Exception {
+    String overwrite = "INSERT OVERWRITE t VALUES (1, 'new', 0)";
+    assertRows("1,a,10", "2,b,20", "3,c,30");
+    upsertRows("SELECT 4 id, 'own' tag", "shard-size-bytes", shardSize);
+    runSql(overwrite);
+    assertRows("1,new,0");
+    runConcurrently(UPSERT.formatted("") + "VALUES (5, 'other', 0)").run();
+    assertThatThrownBy(() -> runSql(overwrite)).isInstanceOf(CommitConflictException.class);
+  }
+
   /**
    * The read of another partition fixes the transaction's first version before the concurrent
    * commit.

@@ -79,7 +79,8 @@ final class EarlierRead {
 
   private void checkUnchanged(TableVersion target, Change commit) {
     long version = commit.entry().version();
-    if (!ownVersions.contains(version)
+    // A group of several batches also has the changes of other writers.
+    if (!(ownVersions.contains(version) && commit.entry().members().size() <= 1)
         && ReadSet.changesResult(commit, scan.dependsOnFileLayout())) {
       throw createConflict(
           target, version, "version " + version + " changed the rows that were read");

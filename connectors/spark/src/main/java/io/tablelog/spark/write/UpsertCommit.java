@@ -92,6 +92,8 @@ final class UpsertCommit {
     releaseLease();
     if (committed.duplicate()) {
       ForeachBatchRetries.checkRetry(target.table(), batch, Sequencer.OPERATION);
+    } else if (!chunks.isEmpty()) {
+      reads.recordCommit(committed.version());
     }
     CommitReports.reportCommit(target.table().getName(), committed);
     return committed;
@@ -119,15 +121,8 @@ final class UpsertCommit {
     var shards = new SparkShards(target.getFiles(), layout, chunks, Math.toIntExact(shardCount));
     try (Transaction transaction =
         reads.isEmpty() ? table.beginTransaction() : reads.beginTransaction()) {
-      Committed committed =
-          new ShardedCommit(table, transaction, shards)
-              .commitBatch(
-                  batch, previous, () -> ReadSet.createEmpty(target).addUnchangedReads(reads));
-      // A sequencer's version is not recorded, because it also has the changes of other writers.
-      if (!committed.duplicate() && changeCount > 0) {
-        reads.recordCommit(committed.version());
-      }
-      return committed;
+      return new ShardedCommit(table, transaction, shards)
+          .commitBatch(batch, previous, () -> ReadSet.createEmpty(target).addUnchangedReads(reads));
     }
   }
 
