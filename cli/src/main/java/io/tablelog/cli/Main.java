@@ -31,6 +31,7 @@ import io.tablelog.cli.rows.UpdateCommand;
 import io.tablelog.cli.rows.UpsertCommand;
 import io.tablelog.cli.server.SequencerCommand;
 import io.tablelog.cli.server.ServerCommand;
+import io.tablelog.cli.server.ServersCommand;
 import io.tablelog.cli.table.AdoptCommand;
 import io.tablelog.cli.table.AlterCommand;
 import io.tablelog.cli.table.ChangesCommand;
@@ -140,6 +141,7 @@ public final class Main implements Invocation {
           RepairCommand.class,
           DoctorCommand.class,
           ServerCommand.class,
+          ServersCommand.class,
           SequencerCommand.class);
 
   @Mixin private final GlobalOptions options;

@@ -330,6 +330,29 @@ public final class Catalog implements AutoCloseable {
   }
 
   /** Releases all leases except durable ones, waits for a running checkpoint, and disconnects. */
+  /** Returns the sorted addresses of the servers that have registered, stopped ones included. */
+  public List<String> listServers() {
+    return Blocking.awaitResult(
+            Failures.callTranslated(() -> getAsync().getCatalogLog().readState()))
+        .getServerAddresses();
+  }
+
+  /** Removes stopped servers from the warehouse's list, and returns the remaining ones. */
+  @CanIgnoreReturnValue
+  public List<String> removeServers(List<String> addresses) {
+    return Blocking.awaitResult(
+            Failures.callTranslated(
+                () ->
+                    getAsync()
+                        .getCatalogLog()
+                        .updateServerAddresses(
+                            listed ->
+                                listed.stream()
+                                    .filter(address -> !addresses.contains(address))
+                                    .toList())))
+        .getServerAddresses();
+  }
+
   @Override
   public void close() {
     if (closed.compareAndSet(false, true)) {

@@ -3,7 +3,6 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Maps;
-import com.google.common.util.concurrent.MoreExecutors;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.routing.RoutingSettings;
@@ -13,28 +12,29 @@ import io.tablelog.core.runtime.HedgingObjectStore;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.state.LeaseHolders;
-import io.tablelog.protocol.BatchConnection;
 import io.tablelog.protocol.ConnectionSecurity;
-import io.tablelog.protocol.GrpcConnection;
-import io.tablelog.protocol.Wire;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.s3.ObjectStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Configures a {@link Catalog}. Only the warehouse, or an object store, is required. */
 public final class CatalogBuilder {
+  /** The value for {@link #setServers} that selects direct mode. */
+  public static final String NO_SERVERS = "none";
+
   private @Nullable String warehouse;
   private @Nullable ObjectStore objectStore;
   private Map<String, String> environment = System.getenv();
   private List<String> servers = List.of();
+  private boolean discoversServers = true;
   private @Nullable Scheduler scheduler;
   private @Nullable String owner;
   private Duration leaseTimeout = ClientSettings.DEFAULT_LEASE_TIMEOUT;
@@ -68,10 +68,15 @@ public final class CatalogBuilder {
     return this;
   }
 
-  /** Sets all servers, as the {@code HOST:PORT} addresses of their own member lists. */
+  /**
+   * Sets servers to use besides those that the warehouse lists, as the {@code HOST:PORT} addresses
+   * that they advertise. The single value {@code none} selects direct mode.
+   */
   @CanIgnoreReturnValue
   public CatalogBuilder setServers(List<String> servers) {
-    this.servers = servers.stream().map(String::strip).distinct().toList();
+    List<String> addresses = servers.stream().map(String::strip).distinct().toList();
+    this.discoversServers = !addresses.equals(List.of(NO_SERVERS));
+    this.servers = discoversServers ? addresses : List.of();
     return this;
   }
 
@@ -166,59 +171,47 @@ public final class CatalogBuilder {
             : owner;
     LeaseHolder holder = LeaseHolders.describeToken(findToken()).setHost(readHostName()).build();
     ClientSettings settings = new ClientSettings(label, holder, leaseTimeout, requestTimeout);
+    ConnectionSecurity security = getSecurity();
     ObjectStore store = openStore();
-    Map<String, GrpcConnection> connections = new LinkedHashMap<>();
-    Map<String, BatchConnection> batchConnections = new LinkedHashMap<>();
-    for (String server : servers) {
-      connections.put(server, createConnection(server, store));
-      batchConnections.put(
-          server, new BatchConnection(server, createConnection(server, store), clientScheduler));
-    }
-
     boolean ownsStore = objectStore == null;
     LocalEngines engines = new LocalEngines(store, clientScheduler, !servers.isEmpty());
+    FallbackService fallback =
+        new FallbackService(
+            engines,
+            holder.getTokenFingerprint(),
+            /* onlyRenewsLeases= */ directFallback.isEmpty() && findToken().isPresent());
+    ServerConnections connections = new ServerConnections(store, security, clientScheduler);
+    StoreIdentity identity = new StoreIdentity(new HedgingObjectStore(store, clientScheduler));
+    Function<String, ServerConnection> connectServer =
+        address ->
+            fallback.observeConnection(
+                identity.guardConnection(connections.getTableConnection(address)));
     ServerRouter router =
-        connections.isEmpty()
-            ? ServerRouter.createDirect(clientScheduler, engines)
-            : createRouter(
-                clientScheduler,
-                Maps.transformValues(
-                    connections,
-                    new StoreIdentity(new HedgingObjectStore(store, clientScheduler))
-                        ::guardConnection),
-                new FallbackService(
-                    engines,
-                    holder.getTokenFingerprint(),
-                    /* onlyRenewsLeases= */ directFallback.isEmpty() && findToken().isPresent()));
+        new ServerRouter(
+            clientScheduler,
+            Maps.toMap(servers, connectServer::apply),
+            engines,
+            directFallback.orElse(true) ? fallback : null,
+            routing);
+    AsyncCatalog catalog = new AsyncCatalog(clientScheduler, store, router, settings);
+    ServerDiscovery discovery =
+        new ServerDiscovery(
+            catalog.getCatalogLog(), router, connectServer, clientScheduler, requestTimeout);
+    if (discoversServers && security.permitsListedServers()) {
+      router.setDiscovery(discovery::prepareRequest);
+    }
     return new Catalog(
-        new AsyncCatalog(clientScheduler, store, router, settings),
+        catalog,
         engines,
         environment,
-        new SequencerClient(batchConnections, requestTimeout),
+        new SequencerClient(router::getAddresses, connections::getBatchConnection, requestTimeout),
         () -> {
-          for (GrpcConnection connection : connections.values()) {
-            connection.close();
-          }
+          discovery.close();
+          connections.close();
           if (ownsStore) {
             store.close();
           }
         });
-  }
-
-  private GrpcConnection createConnection(String server, ObjectStore store) {
-    return new GrpcConnection(
-        server, Wire.identifyWarehouse(store), getSecurity(), MoreExecutors.directExecutor());
-  }
-
-  private ServerRouter createRouter(
-      Scheduler clientScheduler,
-      Map<String, ServerConnection> connections,
-      FallbackService fallback) {
-    return new ServerRouter(
-        clientScheduler,
-        Maps.transformValues(connections, fallback::observeConnection),
-        directFallback.orElse(true) ? fallback : null,
-        routing);
   }
 
   private ObjectStore openStore() {

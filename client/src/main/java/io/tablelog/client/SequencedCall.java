@@ -51,6 +51,7 @@ final class SequencedCall {
   private final long startNanos;
   private Duration retryDelay = MIN_RETRY_DELAY;
   private int closedLeaseCount;
+  private List<BatchConnection> servers = List.of();
   private boolean hasFailedPass;
   private boolean mayHaveCopy;
   private String lastProblem = "no server was tried";
@@ -130,20 +131,26 @@ final class SequencedCall {
 
   /** Yields a sequencer's decision, or a decline if all servers decline. */
   private CompletableFuture<BatchResponse> sendToServer(int rank, int declineCount) {
+    if (rank == 0) {
+      servers = route.getServers();
+      if (servers.isEmpty()) {
+        return completedFuture(
+            BatchResponse.newBuilder().setDeclined("All servers have been removed").build());
+      }
+    }
     Duration remainingTime = timeout.minusNanos(scheduler.getNanoTime() - startNanos);
     if (remainingTime.isNegative() || route.isClosed()) {
       return failedFuture(
           Failures.createUnknownOutcome(new TablelogException(describeTimeout(), null)));
     }
     request.setRequirement(
-        hasFailedPass || route.getServers().size() == 1
+        hasFailedPass || servers.size() == 1
             ? BatchRequest.Requirement.NONE
             : rank < route.getWorkingRank()
                 ? BatchRequest.Requirement.WARM
                 : BatchRequest.Requirement.HEALTHY);
     return Futures.recoverFailure(
-        route
-            .getServers()
+        servers
             .get(rank)
             .submitBatch(request.build(), remainingTime)
             .thenCompose(response -> handleResponse(response, rank, declineCount)),
@@ -153,7 +160,7 @@ final class SequencedCall {
 
   private CompletableFuture<BatchResponse> handleResponse(
       BatchResponse response, int rank, int declineCount) {
-    int serverCount = route.getServers().size();
+    int serverCount = servers.size();
     switch (response.getOutcomeCase()) {
       case DECLINED -> {
         if (++declineCount == serverCount || isAppend()) {
@@ -170,7 +177,7 @@ final class SequencedCall {
         mayHaveCopy |= response.hasFailure();
         route.setWorkingRank(rank);
         if (response.hasResult() && rank + 1 < serverCount) {
-          warmUpStandby(route.getServers().get(rank + 1));
+          warmUpStandby(servers.get(rank + 1));
         }
         return completedFuture(response);
       }

@@ -1,7 +1,5 @@
 package io.tablelog.client;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.cache.CacheBuilder;
 import io.tablelog.core.routing.ServerRanking;
 import io.tablelog.protocol.BatchConnection;
@@ -10,7 +8,9 @@ import io.tablelog.protocol.BatchResult;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -22,7 +22,8 @@ public final class SequencerClient {
 
   private record TableKey(String name, long incarnation) {}
 
-  private final Map<String, BatchConnection> connections;
+  private final Supplier<Set<String>> addresses;
+  private final Function<String, BatchConnection> connectServer;
   private final Duration requestTimeout;
   private final Map<TableKey, SequencerRoute> routes =
       CacheBuilder.newBuilder()
@@ -30,14 +31,18 @@ public final class SequencerClient {
           .<TableKey, SequencerRoute>build()
           .asMap();
 
-  SequencerClient(Map<String, BatchConnection> connections, Duration requestTimeout) {
-    this.connections = connections;
+  SequencerClient(
+      Supplier<Set<String>> addresses,
+      Function<String, BatchConnection> connectServer,
+      Duration requestTimeout) {
+    this.addresses = addresses;
+    this.connectServer = connectServer;
     this.requestTimeout = requestTimeout;
   }
 
   /** Returns false if the catalog has no servers, or if all have just declined such a batch. */
   public static boolean mayAcceptBatch(Table table, BatchRequest.Kind kind) {
-    return !table.getCatalog().getSequencers().connections.isEmpty()
+    return !table.getCatalog().getSequencers().addresses.get().isEmpty()
         && !getRoute(table).isDeclined(kind);
   }
 
@@ -59,13 +64,12 @@ public final class SequencerClient {
   /** Runs {@code commit} when the earlier calls for the writer of {@code batch} have outcomes. */
   public static <T> CompletableFuture<T> runInWriterOrder(
       Table table, BatchId batch, Supplier<CompletableFuture<T>> commit) {
-    return batch.isGenerated() || table.getCatalog().getSequencers().connections.isEmpty()
+    return batch.isGenerated() || table.getCatalog().getSequencers().addresses.get().isEmpty()
         ? commit.get()
         : getRoute(table).runInWriterOrder(batch.writerId(), commit);
   }
 
   void close() {
-    connections.values().forEach(BatchConnection::close);
     routes.values().forEach(SequencerRoute::close);
   }
 
@@ -96,9 +100,10 @@ public final class SequencerClient {
         new TableKey(session.getDirectory(), session.getIncarnation()),
         key ->
             new SequencerRoute(
-                ServerRanking.rankServers(key.name(), client.connections.keySet()).stream()
-                    .map(address -> requireNonNull(client.connections.get(address)))
-                    .toList(),
+                () ->
+                    ServerRanking.rankServers(key.name(), client.addresses.get()).stream()
+                        .map(client.connectServer)
+                        .toList(),
                 table.getAsync().createRotatingLease(),
                 session.getScheduler()));
   }

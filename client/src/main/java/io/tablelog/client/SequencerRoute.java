@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 final class SequencerRoute {
   private static final Duration DECLINE_VALIDITY = Duration.ofSeconds(2);
 
-  private final List<BatchConnection> servers;
+  private final Supplier<List<BatchConnection>> servers;
   private final RotatingLease lease;
   private final Scheduler scheduler;
   private final Map<String, CompletableFuture<Void>> lastCallsByWriterId =
@@ -26,15 +26,16 @@ final class SequencerRoute {
   private volatile boolean isClosed;
 
   /** {@code lease} protects no append's files, so a call may close it at any time. */
-  SequencerRoute(List<BatchConnection> servers, RotatingLease lease, Scheduler scheduler) {
+  SequencerRoute(
+      Supplier<List<BatchConnection>> servers, RotatingLease lease, Scheduler scheduler) {
     this.servers = servers;
     this.lease = lease;
     this.scheduler = scheduler;
   }
 
-  /** Returns the servers by rank, which is the same in all clients. */
+  /** Returns the present servers by rank, which is the same in all clients. */
   List<BatchConnection> getServers() {
-    return servers;
+    return servers.get();
   }
 
   RotatingLease getLease() {

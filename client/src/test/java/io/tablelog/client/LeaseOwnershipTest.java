@@ -14,6 +14,7 @@ import io.tablelog.core.service.TableService;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -54,7 +55,7 @@ class LeaseOwnershipTest extends DirectModeFixture {
                   "test", Duration.ofHours(1), ClientSettings.DEFAULT_REQUEST_TIMEOUT)),
           new LocalEngines(store, SystemScheduler.getInstance(), /* hasServers= */ false),
           Map.of(),
-          new SequencerClient(Map.of(), ClientSettings.DEFAULT_REQUEST_TIMEOUT),
+          new SequencerClient(Set::of, address -> null, ClientSettings.DEFAULT_REQUEST_TIMEOUT),
           () -> {});
   private final Table gatedTable = gatedCatalog.loadTable("tags");
 

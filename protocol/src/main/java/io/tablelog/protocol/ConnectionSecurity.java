@@ -24,6 +24,15 @@ public record ConnectionSecurity(
         "The token must consist of printable ASCII characters");
   }
 
+  /**
+   * Returns whether an address that the warehouse lists may be called. Whoever can write that list
+   * can also get a public certificate for a host of their own, so a token needs trusted
+   * certificates.
+   */
+  public boolean permitsListedServers() {
+    return token.isEmpty() || (trustedCertificates.isPresent() && usesTls.orElse(true));
+  }
+
   boolean requiresTls(String host) {
     boolean isLoopback =
         host.equals("localhost")

@@ -25,6 +25,7 @@ public record ServerSettings(
     int port,
     int httpPort,
     List<String> members,
+    boolean registersAddress,
     Optional<String> advertisedAddress,
     Optional<CleanupSchedule> cleanup,
     List<String> workerCommand,
@@ -93,6 +94,7 @@ public record ServerSettings(
     private int port;
     private int httpPort;
     private List<String> members = List.of();
+    private boolean registersAddress;
     private Optional<String> advertisedAddress = Optional.empty();
     private Optional<CleanupSchedule> cleanup = Optional.of(CleanupSchedule.DEFAULT);
     private List<String> workerCommand = List.of();
@@ -149,6 +151,17 @@ public record ServerSettings(
     @CanIgnoreReturnValue
     public Builder setMembers(List<String> members) {
       this.members = members;
+      return this;
+    }
+
+    /**
+     * Sets whether the server lists itself in the warehouse, where clients and other servers find
+     * it. Off by default, because an entry outlasts a server on a free port; the {@code server}
+     * command turns it on. See journal/membership.md.
+     */
+    @CanIgnoreReturnValue
+    public Builder setRegistersAddress(boolean registersAddress) {
+      this.registersAddress = registersAddress;
       return this;
     }
 
@@ -245,6 +258,7 @@ public record ServerSettings(
           port,
           httpPort,
           members,
+          registersAddress,
           advertisedAddress,
           cleanup,
           workerCommand,

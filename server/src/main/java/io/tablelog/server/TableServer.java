@@ -1,6 +1,8 @@
 package io.tablelog.server;
 
+import com.google.common.collect.Collections2;
 import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import io.tablelog.core.catalog.CatalogService;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
@@ -45,13 +47,14 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,6 +66,8 @@ public final class TableServer implements AutoCloseable {
   private static final Duration TOKEN_RELOAD_INTERVAL = Duration.ofSeconds(2);
 
   private static final Duration CREDENTIALS_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration REGISTRATION_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration READINESS_INTERVAL = Duration.ofMillis(500);
 
   private final Scheduler scheduler = SystemScheduler.getInstance();
@@ -72,6 +77,7 @@ public final class TableServer implements AutoCloseable {
   private final int port;
   private final String address;
   private final EnginePool pool;
+  private final Membership membership;
   private final Readiness readiness;
   private final HttpListener http;
 
@@ -138,14 +144,19 @@ public final class TableServer implements AutoCloseable {
     closeSteps.push(() -> http.close(DRAIN_TIMEOUT));
     closeSteps.push(() -> rpc.close(DRAIN_TIMEOUT));
 
-    Map<String, GrpcConnection> peers = connectPeers();
+    membership = createMembership();
+    Map<String, GrpcConnection> peers = membership.getPeers();
     Standby standby = new Standby(pool, scheduler, address, peers);
     closeSteps.push(standby::close);
     closeSteps.push(ActivityPublisher.startPublishing(pool, scheduler, address, metrics)::close);
     http.addDefaultEndpoint(
         "", new StatusEndpoint(pool, metrics, address, getMembers(), startCleanup()));
     startIcebergCatalog(peers, gate);
-    WorkerProcess children = new WorkerProcess(settings, getMembers(), this::pingOwnAddress);
+    WorkerProcess children =
+        new WorkerProcess(
+            settings,
+            Collections2.filter(getMembers(), membership::isTrusted),
+            this::pingOwnAddress);
     BatchForwarder forwarder =
         new BatchForwarder(
             gate,
@@ -169,6 +180,9 @@ public final class TableServer implements AutoCloseable {
     try {
       TableServer server = new TableServer(settings, closeSteps);
       server.readiness.setServing(true);
+      if (settings.registersAddress()) {
+        server.startRegistration();
+      }
       return server;
     } catch (IOException | RuntimeException failure) {
       closeSteps.forEach(Runnable::run);
@@ -202,8 +216,8 @@ public final class TableServer implements AutoCloseable {
     }
   }
 
-  private List<String> getMembers() {
-    return settings.members().isEmpty() ? List.of(address) : settings.members();
+  private Collection<String> getMembers() {
+    return membership.getMembers();
   }
 
   private static Supplier<AccessPolicy> watchTokens(
@@ -263,16 +277,42 @@ public final class TableServer implements AutoCloseable {
         .addRoutes(http, IcebergEndpoint.FORMAT_3_PATH);
   }
 
-  private Map<String, GrpcConnection> connectPeers() {
-    if (getMembers().size() > 1
+  private Membership createMembership() {
+    if (settings.members().size() > 1
         && settings.tokenFile().isPresent()
         && settings.peerSecurity().token().isEmpty()) {
       LOG.warn(
           "TABLELOG_TOKEN is not set, so other members will not stand by and failover will be slower");
     }
-    return getMembers().stream()
-        .filter(member -> !member.equals(address))
-        .collect(Collectors.toMap(member -> member, this::connectMember));
+    return new Membership(
+        pool.getCatalogLog(),
+        address,
+        settings.members().isEmpty() ? List.of(address) : settings.members(),
+        getPeerSecurity().permitsListedServers(),
+        this::connectMember);
+  }
+
+  /** Runs once the server is ready, because a client pings a listed server before it uses it. */
+  private void startRegistration() {
+    String host = HostAndPort.fromString(address).getHost();
+    if (InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isAnyLocalAddress()) {
+      LOG.warn("Clients cannot discover a server at {}; set --advertised-address", address);
+      return;
+    }
+    // An outage of storage must not prevent the start.
+    membership
+        .registerAddress()
+        .copy()
+        .completeOnTimeout(null, REGISTRATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+    closeSteps.push(
+        PeriodicTask.startTask(
+                scheduler,
+                REGISTRATION_INTERVAL,
+                () -> {
+                  var unused = membership.registerAddress();
+                })
+            ::close);
   }
 
   private GrpcConnection connectMember(String member) {
@@ -301,13 +341,17 @@ public final class TableServer implements AutoCloseable {
             pool.getStore(),
             scheduler,
             address,
-            getMembers(),
+            settings.registersAddress()
+                ? membership::readMembers
+                : () -> CompletableFuture.completedFuture(getMembers()),
             settings.cleanup().flatMap(CleanupSchedule::retention));
     closeSteps.push(retentions::close);
-    retentions
-        .publishRetention()
-        .completeOnTimeout(null, READINESS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
-        .join();
+    if (settings.registersAddress() || getMembers().size() > 1) {
+      retentions
+          .publishRetention()
+          .completeOnTimeout(null, READINESS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
+    }
     if (settings.cleanup().isEmpty()) {
       return Map::of;
     }

@@ -2,10 +2,12 @@ package io.tablelog.server;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
+import io.tablelog.client.CatalogBuilder;
 import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.Right;
 import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.server.access.AccessPolicy;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -22,7 +24,7 @@ final class WorkerProcess {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerProcess.class);
 
   private final ServerSettings settings;
-  private final List<String> members;
+  private final Collection<String> members;
   private final Runnable pingOwnAddress;
   private final AtomicBoolean hasWarnedOfMissingToken = new AtomicBoolean();
   private final AtomicBoolean hasWarnedOfDirectSequencer = new AtomicBoolean();
@@ -32,7 +34,7 @@ final class WorkerProcess {
   private boolean hasConnected;
 
   /** {@code pingOwnAddress} connects to the server as its worker would, and throws on failure. */
-  WorkerProcess(ServerSettings settings, List<String> members, Runnable pingOwnAddress) {
+  WorkerProcess(ServerSettings settings, Collection<String> members, Runnable pingOwnAddress) {
     this.settings = settings;
     this.members = members;
     this.pingOwnAddress = pingOwnAddress;
@@ -79,7 +81,8 @@ final class WorkerProcess {
     Map<String, String> environment = builder.environment();
     environment.putAll(settings.environment());
     environment.put("TABLELOG_WAREHOUSE", settings.warehouse());
-    environment.put("TABLELOG_SERVERS", usesServers ? String.join(",", members) : "");
+    environment.put(
+        "TABLELOG_SERVERS", usesServers ? String.join(",", members) : CatalogBuilder.NO_SERVERS);
     environment.put(
         "TABLELOG_TLS", security.usesTls().orElse(settings.tls().isPresent()).toString());
     security.token().ifPresent(token -> environment.put("TABLELOG_TOKEN", token));

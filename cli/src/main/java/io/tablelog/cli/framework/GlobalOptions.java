@@ -33,7 +33,7 @@ public final class GlobalOptions {
       order = 101,
       paramLabel = "HOST:PORT,...",
       description =
-          "Table servers (default: $TABLELOG_SERVERS). Without any, this process commits directly.")
+          "Table servers besides those that the warehouse lists, or none to commit directly (default: $TABLELOG_SERVERS).")
   private @Nullable String servers;
 
   @Option(

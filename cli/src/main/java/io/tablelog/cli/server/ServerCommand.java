@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "server",
     description =
-        "Run one table server in the foreground. --servers lists all members. SIGTERM drains it.",
+        "Run one table server in the foreground. It registers in the warehouse. SIGTERM drains it.",
     footer = {
       "  tablelog server --warehouse /tmp/warehouse",
       "  tablelog server --servers a.example.com:7400,b.example.com:7400 \\",
@@ -186,6 +186,7 @@ public final class ServerCommand extends BaseCommand {
             .setBindAddress(bindAddress)
             .setPort(port)
             .setHttpPort(httpPort)
+            .setRegistersAddress(true)
             .setMembers(members == null ? getOptions().getServers() : members)
             .setAllowsInsecure(insecure)
             .setPeerSecurity(

@@ -53,7 +53,7 @@ public abstract class TablelogSink implements Sink<Row> {
       this.tableName = tableName;
     }
 
-    /** Sets the table servers. The default is {@code TABLELOG_SERVERS}, or else direct mode. */
+    /** Sets servers besides the listed ones. The default is {@code TABLELOG_SERVERS}. */
     public Builder setServers(List<String> addresses) {
       servers = List.copyOf(addresses);
       return this;

@@ -30,30 +30,31 @@ final class Route {
 
   private record LastAnswer(ServerMonitor server, long timeNanos, long averageLatencyNanos) {}
 
-  private final List<ServerMonitor> ranks;
   private final boolean carriesCommits;
+  private final int readServerIndex;
   private final RequestWindow window;
   private final RequestWindow renewalWindow;
-  private volatile List<ServerMonitor> servers;
+  private volatile List<ServerMonitor> ranks = List.of();
+  private volatile List<ServerMonitor> servers = List.of();
   private volatile @Nullable LastAnswer lastAnswer;
 
   private Route(
       List<ServerMonitor> ranks,
-      List<ServerMonitor> servers,
+      int readServerIndex,
       boolean carriesCommits,
       RequestWindow window,
       RequestWindow renewalWindow) {
-    this.ranks = ranks;
-    this.servers = servers;
+    this.readServerIndex = readServerIndex;
     this.carriesCommits = carriesCommits;
     this.window = window;
     this.renewalWindow = renewalWindow;
+    setRanks(ranks);
   }
 
   /** Returns a route that prefers the last known committer. */
   static Route createForCommits(List<ServerMonitor> ranks, Scheduler scheduler) {
     return new Route(
-        ranks, ranks, true, new RequestWindow(scheduler, null), new RequestWindow(scheduler, null));
+        ranks, 0, true, new RequestWindow(scheduler, null), new RequestWindow(scheduler, null));
   }
 
   /**
@@ -61,14 +62,20 @@ final class Route {
    * is the last of the read servers.
    */
   static Route createForReads(List<ServerMonitor> ranks, int index, RequestWindow window) {
-    List<ServerMonitor> servers = new ArrayList<>(ranks);
-    Collections.rotate(servers, -1);
-    return new Route(
-        ranks,
-        index == 0 ? servers : moveToFront(servers, servers.get(index)),
-        false,
-        window,
-        window);
+    return new Route(ranks, index, false, window, window);
+  }
+
+  /** Replaces the members. Commits stay on their committer, even if a new member outranks it. */
+  synchronized void setRanks(List<ServerMonitor> newRanks) {
+    ranks = newRanks;
+    if (carriesCommits || newRanks.isEmpty()) {
+      LastAnswer last = lastAnswer;
+      servers = last == null ? newRanks : moveToFront(newRanks, last.server());
+    } else {
+      List<ServerMonitor> order = new ArrayList<>(newRanks);
+      Collections.rotate(order, -1);
+      servers = moveToFront(order, order.get(readServerIndex % order.size()));
+    }
   }
 
   /** Returns the servers from the most preferred down. Empty in direct mode. */
@@ -77,7 +84,7 @@ final class Route {
   }
 
   /** Returns the index for which {@link #createForReads} prefers the last known committer. */
-  int getReadIndexOfCommitter() {
+  synchronized int getReadIndexOfCommitter() {
     return ranks.isEmpty() ? 0 : Math.floorMod(ranks.indexOf(servers.get(0)) - 1, ranks.size());
   }
 
@@ -108,7 +115,7 @@ final class Route {
 
   /** A single plan would make a restarted committer load the index while it has a backlog. */
   private boolean isReservedForCommits(ServerMonitor server) {
-    return server.equals(ranks.get(0))
+    return ranks.indexOf(server) == 0
         && server.hasJustRestarted()
         && ranks.stream().skip(1).anyMatch(other -> other.getHealth() != Health.UNREACHABLE);
   }
@@ -123,7 +130,7 @@ final class Route {
   synchronized void recordAnswer(ServerMonitor server, long sentNanos, long nowNanos) {
     if (carriesCommits) {
       server.recordCommit();
-      servers = servers.get(0).equals(server) ? servers : moveToFront(ranks, server);
+      servers = servers.indexOf(server) == 0 ? servers : moveToFront(ranks, server);
     } else {
       server.recordRead();
     }
@@ -138,7 +145,7 @@ final class Route {
    * Forgets what it has learned from servers that will all return with empty caches. The window
    * keeps its size, because a larger one would send them the whole backlog at once.
    */
-  void recordOutage() {
+  synchronized void recordOutage() {
     if (carriesCommits) {
       servers = ranks;
     }
@@ -188,8 +195,9 @@ final class Route {
 
   private static List<ServerMonitor> moveToFront(List<ServerMonitor> ranks, ServerMonitor first) {
     List<ServerMonitor> order = new ArrayList<>(ranks);
-    order.remove(first);
-    order.add(0, first);
+    if (order.remove(first)) {
+      order.add(0, first);
+    }
     return order;
   }
 }

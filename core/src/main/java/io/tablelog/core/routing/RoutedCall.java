@@ -29,13 +29,15 @@ final class RoutedCall<R> implements RequestWindow.Waiter {
    * What the calls of one table handle share.
    *
    * @param scheduler times the handle's deadlines and retries
-   * @param directService null if requests may not run in this process
+   * @param serverlessService used while the client has no server
+   * @param directService used while no server is reachable; null to wait for one instead
    * @param describeDelay explains a timeout before which no attempt has failed
    */
   record CallSettings(
       Scheduler scheduler,
       Duration timeout,
       Duration fallbackDelay,
+      @Nullable TableService serverlessService,
       @Nullable TableService directService,
       Supplier<String> describeDelay) {}
 

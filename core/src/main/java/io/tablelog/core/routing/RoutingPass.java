@@ -428,7 +428,8 @@ final class RoutingPass<R> {
     }
     failures.clear();
     route.recordOutage();
-    TableService direct = settings.directService();
+    TableService direct =
+        route.getServers().isEmpty() ? settings.serverlessService() : settings.directService();
     if (direct != null && directAttempt == null) {
       startDirectAttempt(direct);
     }

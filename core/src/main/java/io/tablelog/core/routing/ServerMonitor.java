@@ -264,6 +264,12 @@ final class ServerMonitor {
     stableSinceNanos = scheduler.getNanoTime();
   }
 
+  /** Reports a server that has joined a running cluster, and whose caches are empty. */
+  synchronized void markNew() {
+    restartNanos = scheduler.getNanoTime();
+    changeHealth(Health.RECOVERING);
+  }
+
   synchronized void markDegraded() {
     if (isReachable() && getHealth() != Health.DEGRADED) {
       changeHealth(Health.DEGRADED);
@@ -314,7 +320,7 @@ final class ServerMonitor {
     notifyWatchers();
   }
 
-  private synchronized void notifyWatchers() {
+  synchronized void notifyWatchers() {
     List<Consumer<ServerMonitor>> notified = List.copyOf(watchers);
     scheduler.execute(() -> notified.forEach(watcher -> watcher.accept(this)));
   }

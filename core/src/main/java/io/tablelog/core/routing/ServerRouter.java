@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
@@ -21,7 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,8 +30,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Routes one client's requests over a fixed set of servers, which is empty in direct mode. There is
- * no election: a client that hears nothing sends the same request to the next server. Thread-safe.
+ * Routes one client's requests over its servers, of which it has none in direct mode. There is no
+ * election: a client that hears nothing sends the same request to the next server. Thread-safe.
  */
 public final class ServerRouter {
   private static final int MAX_ROUTE_COUNT = 30_000;
@@ -45,7 +46,8 @@ public final class ServerRouter {
   private record RouteKey(String table, OptionalInt readServerIndex) {}
 
   private final Scheduler scheduler;
-  private final Map<String, ServerMonitor> members = new TreeMap<>();
+  private final Duration silenceTimeout;
+  private final @Nullable TableService serverlessService;
   private final @Nullable TableService directService;
   private final Duration fallbackDelay;
   private final int readServerCount;
@@ -55,6 +57,9 @@ public final class ServerRouter {
       CacheBuilder.newBuilder()
           .maximumSize(MAX_ROUTE_COUNT)
           .build(CacheLoader.from(this::createRoute));
+  private volatile ImmutableSortedMap<String, ServerMonitor> members;
+  private volatile Supplier<CompletableFuture<Void>> prepareRequest =
+      () -> CompletableFuture.completedFuture(null);
 
   /**
    * Creates a router.
@@ -67,19 +72,79 @@ public final class ServerRouter {
       Map<String, ? extends ServerConnection> connections,
       @Nullable TableService directService,
       RoutingSettings settings) {
+    this(scheduler, connections, directService, directService, settings);
+  }
+
+  /** Like the other form, but uses {@code serverlessService} while it has no server at all. */
+  public ServerRouter(
+      Scheduler scheduler,
+      Map<String, ? extends ServerConnection> connections,
+      @Nullable TableService serverlessService,
+      @Nullable TableService directService,
+      RoutingSettings settings) {
     checkArgument(
-        !connections.isEmpty() || directService != null,
+        !connections.isEmpty() || serverlessService != null,
         "connections must not be empty without a directService");
+    this.serverlessService = serverlessService;
     this.scheduler = scheduler;
     this.directService = directService;
     this.fallbackDelay = settings.fallbackDelay();
-    this.readServerCount = Ints.constrainToRange(connections.size(), 1, settings.readServerCount());
+    this.readServerCount = settings.readServerCount();
+    this.silenceTimeout = settings.silenceTimeout();
     this.nextReadServerIndex = new AtomicLong(scheduler.nextRandomLong());
-    connections.forEach(
-        (address, connection) ->
-            members.put(
-                address,
-                new ServerMonitor(address, connection, scheduler, settings.silenceTimeout())));
+    this.members =
+        ImmutableSortedMap.copyOf(
+            Maps.toMap(
+                connections.keySet(),
+                address ->
+                    new ServerMonitor(
+                        address,
+                        requireNonNull(connections.get(address)),
+                        scheduler,
+                        settings.silenceTimeout())));
+  }
+
+  /** Makes each request wait for a future of {@code prepareRequest}, which may add servers. */
+  public void setDiscovery(Supplier<CompletableFuture<Void>> prepareRequest) {
+    this.prepareRequest = prepareRequest;
+  }
+
+  /** Returns the addresses of the present servers. */
+  public Set<String> getAddresses() {
+    return members.keySet();
+  }
+
+  public boolean hasReachableServer() {
+    return members.values().stream().anyMatch(ServerMonitor::isReachable);
+  }
+
+  /** Adds a server that has just answered, also for the requests that are waiting. Idempotent. */
+  public synchronized void addServer(String address, ServerConnection connection) {
+    if (!members.containsKey(address)) {
+      ServerMonitor server = new ServerMonitor(address, connection, scheduler, silenceTimeout);
+      if (!routes.asMap().isEmpty()) {
+        server.markNew();
+      }
+      setMembers(
+          ImmutableSortedMap.<String, ServerMonitor>naturalOrder()
+              .putAll(members)
+              .put(address, server)
+              .buildOrThrow());
+    }
+  }
+
+  public synchronized void removeServerIfUnreachable(String address) {
+    ServerMonitor server = members.get(address);
+    if (server != null && server.getHealth() == Health.UNREACHABLE) {
+      setMembers(ImmutableSortedMap.copyOf(Maps.filterKeys(members, key -> !key.equals(address))));
+    }
+  }
+
+  private void setMembers(ImmutableSortedMap<String, ServerMonitor> next) {
+    ImmutableSortedMap<String, ServerMonitor> previous = members;
+    members = next;
+    routes.asMap().forEach((key, route) -> route.setRanks(rankMembers(key.table())));
+    previous.values().forEach(ServerMonitor::notifyWatchers);
   }
 
   /** Returns a router that sends every request to {@code directService}. */
@@ -99,30 +164,42 @@ public final class ServerRouter {
   public TableService createService(
       Scheduler handleScheduler, Duration timeout, Supplier<String> describeDelay) {
     CallSettings settings =
-        new CallSettings(handleScheduler, timeout, fallbackDelay, directService, describeDelay);
-    OptionalInt readServerIndex =
-        OptionalInt.of(Math.floorMod(nextReadServerIndex.getAndIncrement(), readServerCount));
+        new CallSettings(
+            handleScheduler,
+            timeout,
+            fallbackDelay,
+            serverlessService,
+            directService,
+            describeDelay);
+    long handleNumber = nextReadServerIndex.getAndIncrement();
     return new TableService() {
       private volatile long committerReadEndNanos = scheduler.getNanoTime();
 
       @Override
       public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
+        CompletableFuture<Void> prepared = prepareRequest.get();
+        return prepared.isDone()
+            ? routeRequest(request, context)
+            : prepared.thenCompose(unused -> routeRequest(request, context));
+      }
+
+      private <R> CompletableFuture<R> routeRequest(
+          TableRequest<R> request, RequestContext context) {
+        RouteKey commitKey = new RouteKey(request.getTable(), OptionalInt.empty());
         if (request instanceof TableRequest.Commit commit) {
           if (readsHeadNext(commit.message())) {
             committerReadEndNanos = scheduler.getNanoTime() + COMMITTER_READ_PERIOD.toNanos();
           }
-          Route route = routes.getUnchecked(new RouteKey(request.getTable(), OptionalInt.empty()));
-          return new RoutedCall<>(settings, route, request, scheduler.getCommitCallbackExecutor())
+          return new RoutedCall<>(
+                  settings, getRoute(commitKey), request, scheduler.getCommitCallbackExecutor())
               .startCall(context);
         }
-        OptionalInt index =
+        int index =
             committerReadEndNanos - scheduler.getNanoTime() > 0
-                ? OptionalInt.of(
-                    routes
-                        .getUnchecked(new RouteKey(request.getTable(), OptionalInt.empty()))
-                        .getReadIndexOfCommitter())
-                : readServerIndex;
-        Route route = routes.getUnchecked(new RouteKey(request.getTable(), index));
+                ? getRoute(commitKey).getReadIndexOfCommitter()
+                : Math.floorMod(
+                    handleNumber, Ints.constrainToRange(members.size(), 1, readServerCount));
+        Route route = getRoute(new RouteKey(request.getTable(), OptionalInt.of(index)));
         warmPreferredServer(route, request);
         return new RoutedCall<>(settings, route, request, scheduler.getReadCallbackExecutor())
             .startCall(context);
@@ -134,7 +211,7 @@ public final class ServerRouter {
   public Map<String, TableService> createMemberServices(
       Duration timeout, Supplier<String> describeDelay) {
     CallSettings settings =
-        new CallSettings(scheduler, timeout, fallbackDelay, null, describeDelay);
+        new CallSettings(scheduler, timeout, fallbackDelay, null, null, describeDelay);
     return Maps.transformValues(
         members,
         member ->
@@ -161,11 +238,25 @@ public final class ServerRouter {
             && request.getReadPredicatesCount() > 0);
   }
 
+  /** A route is created under the lock, so that it misses no change of the members. */
+  private Route getRoute(RouteKey key) {
+    Route route = routes.getIfPresent(key);
+    if (route != null) {
+      return route;
+    }
+    synchronized (this) {
+      return routes.getUnchecked(key);
+    }
+  }
+
+  private List<ServerMonitor> rankMembers(String table) {
+    return ServerRanking.rankServers(table, members.keySet()).stream()
+        .map(address -> requireNonNull(members.get(address)))
+        .toList();
+  }
+
   private Route createRoute(RouteKey key) {
-    List<ServerMonitor> ranks =
-        ServerRanking.rankServers(key.table(), members.keySet()).stream()
-            .map(address -> requireNonNull(members.get(address)))
-            .toList();
+    List<ServerMonitor> ranks = rankMembers(key.table());
     ranks.stream()
         .limit(PRECONNECTED_SERVER_COUNT)
         .forEach(server -> scheduler.execute(server::openConnection));

@@ -23,6 +23,7 @@ import io.tablelog.storage.PrefixedObjectStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -78,7 +79,7 @@ public final class CleanupScheduler implements AutoCloseable {
   private final ExternalStores externalStores;
   private final Scheduler scheduler;
   private final String address;
-  private final List<String> members;
+  private final Collection<String> members;
   private final Duration interval;
   private final CleanupOptions options;
   private final MemberRetentions memberRetentions;
@@ -98,7 +99,7 @@ public final class CleanupScheduler implements AutoCloseable {
       EnginePool pool,
       Scheduler scheduler,
       String address,
-      List<String> members,
+      Collection<String> members,
       CleanupSchedule schedule,
       MemberRetentions memberRetentions,
       ServerMetrics metrics,

@@ -11,11 +11,12 @@ import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,21 +35,21 @@ public final class MemberRetentions implements AutoCloseable {
   private final ObjectStore warehouse;
   private final Scheduler scheduler;
   private final String address;
-  private final List<String> peers;
+  private final Supplier<CompletableFuture<Collection<String>>> readMembers;
   private final Optional<Duration> retention;
   private volatile boolean closed;
 
-  /** {@code members} includes {@code address}, whose server was given {@code retention}. */
+  /** The members include {@code address}, whose server was given {@code retention}. */
   public MemberRetentions(
       ObjectStore warehouse,
       Scheduler scheduler,
       String address,
-      List<String> members,
+      Supplier<CompletableFuture<Collection<String>>> readMembers,
       Optional<Duration> retention) {
     this.warehouse = warehouse;
     this.scheduler = scheduler;
     this.address = address;
-    this.peers = members.stream().filter(member -> !member.equals(address)).toList();
+    this.readMembers = readMembers;
     this.retention = retention;
   }
 
@@ -57,7 +58,7 @@ public final class MemberRetentions implements AutoCloseable {
    * first attempt and never fails; a failed attempt is repeated until {@link #close}.
    */
   public CompletableFuture<Void> publishRetention() {
-    if (closed || peers.isEmpty()) {
+    if (closed) {
       return completedFuture(null);
     }
     byte[] bytes =
@@ -86,7 +87,15 @@ public final class MemberRetentions implements AutoCloseable {
   /** Yields {@code options} with the longest retention of any member as their default. */
   CompletableFuture<CleanupOptions> applyLongestRetention(CleanupOptions options) {
     Duration ownPeriod = retention.orElse(CleanupOptions.DEFAULT_RETENTION);
-    return Futures.collectResults(peers.stream().map(this::readRetention).toList())
+    return readMembers
+        .get()
+        .thenCompose(
+            members ->
+                Futures.collectResults(
+                    members.stream()
+                        .filter(member -> !member.equals(address))
+                        .map(this::readRetention)
+                        .toList()))
         .thenApply(
             periods ->
                 periods.stream()

@@ -188,9 +188,8 @@ public final class ServerMetrics {
         switch (response.getOutcomeCase()) {
           case ACCEPTED -> response.getAccepted().getDuplicate() ? "duplicate" : "committed";
           case REFUSAL -> Ascii.toLowerCase(refusal.getReason().name());
-          case RETRY_AFTER_MS, MISSING_KEY -> "delayed";
+          case RETRY_AFTER_MS, MISSING_KEY, STORE_PROOF -> "delayed";
           case PREVIEW -> "previewed";
-          case STORE_PROOF -> "store_proof";
           case REDIRECT_ADDRESS, OUTCOME_NOT_SET -> "redirected";
         };
     commits.labelValues(table, outcome).inc();

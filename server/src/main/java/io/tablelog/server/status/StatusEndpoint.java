@@ -21,6 +21,7 @@ import io.tablelog.server.metrics.TableStatistics;
 import io.tablelog.server.request.Readiness;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +78,7 @@ public final class StatusEndpoint implements HttpEndpoint {
   private final EnginePool pool;
   private final ServerMetrics metrics;
   private final String address;
-  private final List<String> members;
+  private final Collection<String> members;
   private final Supplier<Map<String, Double>> cleanupLagSeconds;
 
   /** Also registers the gauges of the loaded tables. */
@@ -85,7 +86,7 @@ public final class StatusEndpoint implements HttpEndpoint {
       EnginePool pool,
       ServerMetrics metrics,
       String address,
-      List<String> members,
+      Collection<String> members,
       Supplier<Map<String, Double>> cleanupLagSeconds) {
     this.pool = pool;
     this.metrics = metrics;
@@ -179,7 +180,7 @@ public final class StatusEndpoint implements HttpEndpoint {
         (isReachable, statuses) ->
             new ServerStatus(
                 address,
-                members,
+                List.copyOf(members),
                 isReachable,
                 statuses.stream().flatMap(Optional::stream).toList()));
   }

@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -55,7 +56,12 @@ class CleanupSchedulerTest {
             "server",
             List.of("server"),
             CleanupSchedule.DEFAULT,
-            new MemberRetentions(store, scheduler, "server", List.of("server"), Optional.empty()),
+            new MemberRetentions(
+                store,
+                scheduler,
+                "server",
+                () -> CompletableFuture.completedFuture(List.of("server")),
+                Optional.empty()),
             new ServerMetrics(scheduler),
             Map.of());
     try {
@@ -96,7 +102,12 @@ class CleanupSchedulerTest {
             members.get(1),
             members,
             CleanupSchedule.DEFAULT,
-            new MemberRetentions(store, scheduler, members.get(1), members, Optional.empty()),
+            new MemberRetentions(
+                store,
+                scheduler,
+                members.get(1),
+                () -> CompletableFuture.completedFuture(members),
+                Optional.empty()),
             new ServerMetrics(scheduler),
             Map.of());
     try {

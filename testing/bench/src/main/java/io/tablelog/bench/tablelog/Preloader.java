@@ -11,6 +11,7 @@ import io.tablelog.bench.history.Preload;
 import io.tablelog.bench.workload.TableGroup;
 import io.tablelog.client.AsyncTable;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.CatalogBuilder;
 import io.tablelog.client.Table;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.runtime.Futures;
@@ -59,7 +60,11 @@ final class Preloader {
   }
 
   Preload preloadTable(ObjectStore warehouse, String tableName) {
-    try (Catalog catalog = Catalog.builder().setObjectStore(warehouse).build()) {
+    try (Catalog catalog =
+        Catalog.builder()
+            .setObjectStore(warehouse)
+            .setServers(List.of(CatalogBuilder.NO_SERVERS))
+            .build()) {
       Table table = catalog.createTable(tableName, definition);
       // Each writer has a lease, and a small table gets few.
       int writerCount = Math.min(WRITER_COUNT, 1 + commitCount / 100);

@@ -163,7 +163,10 @@ final class TablelogSystem implements SystemUnderTest {
     CatalogBuilder builder =
         Catalog.builder()
             .setObjectStore(store)
-            .setServers(settings.servers())
+            .setServers(
+                settings.servers().isEmpty()
+                    ? List.of(CatalogBuilder.NO_SERVERS)
+                    : settings.servers())
             .setLeaseTimeout(Seconds.toDuration(settings.cleanup().leaseTimeoutS()));
     settings.readServerCount().ifPresent(builder::setReadServerCount);
     return builder;

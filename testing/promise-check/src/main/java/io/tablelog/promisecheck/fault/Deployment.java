@@ -8,6 +8,7 @@ import io.tablelog.cli.cluster.ClusterSettings;
 import io.tablelog.cli.cluster.LocalCluster;
 import io.tablelog.cli.cluster.NodeRole;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.CatalogBuilder;
 import io.tablelog.client.Table;
 import io.tablelog.promisecheck.history.Digest;
 import io.tablelog.promisecheck.workload.ClientProcess;
@@ -57,6 +58,7 @@ public final class Deployment implements AutoCloseable {
   public Catalog openCatalog() {
     return Catalog.builder()
         .setWarehouse(storage.getWarehouse())
+        .setServers(List.of(CatalogBuilder.NO_SERVERS))
         .setEnvironment(storage.getEnvironment())
         .build();
   }

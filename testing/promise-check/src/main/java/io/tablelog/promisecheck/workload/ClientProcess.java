@@ -5,6 +5,7 @@ import com.google.common.base.Throwables;
 import com.google.common.io.ByteStreams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.CatalogBuilder;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableUnavailableException;
 import io.tablelog.data.DataEngine;
@@ -151,7 +152,7 @@ public final class ClientProcess implements Callable<Integer> {
   private Catalog openCatalog() {
     return Catalog.builder()
         .setWarehouse(warehouse)
-        .setServers(servers)
+        .setServers(servers.isEmpty() ? List.of(CatalogBuilder.NO_SERVERS) : servers)
         .setDirectFallback(directFallback)
         .setOwner(name)
         .setLeaseTimeout(Workload.LEASE_TIMEOUT)

@@ -1,0 +1,204 @@
+package io.tablelog.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tablelog.core.catalog.CatalogLog;
+import io.tablelog.core.catalog.CatalogState;
+import io.tablelog.core.routing.ServerConnection;
+import io.tablelog.core.routing.ServerRouter;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Adds the servers that the warehouse lists to a client's configured ones. The list is a hint, so a
+ * server is used only after it has accepted a ping with this client's warehouse and token. An idle
+ * client reads nothing. Thread-safe.
+ */
+final class ServerDiscovery {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerDiscovery.class);
+  private static final Duration READ_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration MIN_OUTAGE_READ_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration OUTAGE_CHECK_INTERVAL = Duration.ofMillis(250);
+
+  /** How long the first requests wait for a listed server before they use storage directly. */
+  private static final Duration FIRST_SERVER_TIMEOUT = Duration.ofSeconds(2);
+
+  /** How long they then wait for the other servers, one of which may be the table's committer. */
+  private static final Duration OTHER_SERVERS_TIMEOUT = Duration.ofMillis(100);
+
+  private final CatalogLog log;
+  private final ServerRouter router;
+  private final Function<String, ServerConnection> connectServer;
+  private final Scheduler scheduler;
+  private final Duration requestTimeout;
+  private final Set<String> configuredAddresses;
+  private final Set<String> pingedAddresses = ConcurrentHashMap.newKeySet();
+  private @Nullable CompletableFuture<Void> firstSearch;
+  private long outageReadIntervalNanos = MIN_OUTAGE_READ_INTERVAL.toNanos();
+  private long lastReadNanos;
+  private long lastRequestNanos;
+  private boolean isReading;
+  private boolean isCheckScheduled;
+  private boolean isClosed;
+
+  ServerDiscovery(
+      CatalogLog log,
+      ServerRouter router,
+      Function<String, ServerConnection> connectServer,
+      Scheduler scheduler,
+      Duration requestTimeout) {
+    this.log = log;
+    this.router = router;
+    this.connectServer = connectServer;
+    this.scheduler = scheduler;
+    this.requestTimeout = requestTimeout;
+    this.configuredAddresses = router.getAddresses();
+  }
+
+  /** Completes when a request may be routed. The future never fails. */
+  synchronized CompletableFuture<Void> prepareRequest() {
+    lastRequestNanos = scheduler.getNanoTime();
+    if (firstSearch == null) {
+      lastReadNanos = lastRequestNanos;
+      firstSearch = configuredAddresses.isEmpty() ? findFirstServers() : completedFuture(null);
+    }
+    CompletableFuture<Void> search = firstSearch;
+    readIfOlderThan(READ_INTERVAL.toNanos());
+    scheduleOutageCheck();
+    return search;
+  }
+
+  synchronized void close() {
+    isClosed = true;
+  }
+
+  private CompletableFuture<Void> findFirstServers() {
+    CatalogState known = log.getKnownState();
+    return limitWait(
+        (known.hasCatalog() ? completedFuture(known) : log.readState())
+            .thenCompose(state -> applyAddresses(state.getServerAddresses()))
+            .exceptionally(
+                failure -> {
+                  logReadFailure(failure);
+                  return null;
+                }));
+  }
+
+  private CompletableFuture<Void> limitWait(CompletableFuture<Void> search) {
+    Scheduler.Cancellable timer =
+        scheduler.scheduleTask(FIRST_SERVER_TIMEOUT, () -> search.complete(null));
+    return search.thenRun(timer::cancelTask);
+  }
+
+  private static void logReadFailure(Throwable failure) {
+    LOG.debug("Cannot read the warehouse's list of servers", failure);
+  }
+
+  private synchronized void scheduleOutageCheck() {
+    if (!isCheckScheduled && !router.getAddresses().isEmpty()) {
+      isCheckScheduled = true;
+      scheduler.scheduleTask(OUTAGE_CHECK_INTERVAL, this::checkOutage);
+    }
+  }
+
+  /** Runs while a request may be waiting. The reads of a long outage become less frequent. */
+  private synchronized void checkOutage() {
+    isCheckScheduled = false;
+    if (isClosed
+        || Duration.ofNanos(scheduler.getNanoTime() - lastRequestNanos).compareTo(requestTimeout)
+            > 0) {
+      return;
+    }
+    if (router.hasReachableServer()) {
+      outageReadIntervalNanos = MIN_OUTAGE_READ_INTERVAL.toNanos();
+    } else {
+      readIfOlderThan(outageReadIntervalNanos);
+    }
+    scheduleOutageCheck();
+  }
+
+  private void readIfOlderThan(long ageNanos) {
+    if (isClosed || isReading || scheduler.getNanoTime() - lastReadNanos < ageNanos) {
+      return;
+    }
+    isReading = true;
+    outageReadIntervalNanos = Math.min(outageReadIntervalNanos * 5 / 4, READ_INTERVAL.toNanos());
+    Futures.observeOutcome(
+        log.readState().whenComplete((state, failure) -> finishRead()),
+        state -> {
+          var unused = applyAddresses(state.getServerAddresses());
+        },
+        ServerDiscovery::logReadFailure);
+  }
+
+  private synchronized void finishRead() {
+    isReading = false;
+    lastReadNanos = scheduler.getNanoTime();
+  }
+
+  private CompletableFuture<Void> applyAddresses(List<String> listed) {
+    Set<String> current = router.getAddresses();
+    List<CompletableFuture<Boolean>> pings =
+        listed.stream()
+            .filter(address -> !current.contains(address))
+            .map(this::tryAddServer)
+            .toList();
+    CompletableFuture<Void> finished = new CompletableFuture<>();
+    Runnable finishSearch = () -> finished.complete(null);
+    for (CompletableFuture<Boolean> ping : pings) {
+      var unused =
+          ping.thenAccept(
+              isAdded -> {
+                if (isAdded) {
+                  scheduler.scheduleTask(OTHER_SERVERS_TIMEOUT, finishSearch);
+                }
+              });
+    }
+    var unused =
+        CompletableFuture.allOf(pings.toArray(CompletableFuture<?>[]::new)).thenRun(finishSearch);
+    // Replacements come first, because a router without servers uses storage at once.
+    return limitWait(finished)
+        .thenRun(
+            () ->
+                current.stream()
+                    .filter(
+                        address ->
+                            !listed.contains(address) && !configuredAddresses.contains(address))
+                    .forEach(router::removeServerIfUnreachable));
+  }
+
+  private CompletableFuture<Boolean> tryAddServer(String address) {
+    if (!pingedAddresses.add(address)) {
+      return completedFuture(false);
+    }
+    return Futures.callOperation(
+            () -> {
+              ServerConnection connection = connectServer.apply(address);
+              return connection
+                  .pingServer(READ_INTERVAL.dividedBy(3))
+                  .thenRunAsync(
+                      () -> {
+                        router.addServer(address, connection);
+                        scheduleOutageCheck();
+                      },
+                      scheduler);
+            })
+        .handle(
+            (unused, failure) -> {
+              pingedAddresses.remove(address);
+              if (failure != null) {
+                LOG.debug("The listed server {} does not accept this client", address, failure);
+              }
+              return failure == null;
+            });
+  }
+}

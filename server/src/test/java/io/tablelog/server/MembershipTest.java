@@ -1,0 +1,136 @@
+package io.tablelog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tablelog.client.Catalog;
+import io.tablelog.client.CatalogBuilder;
+import io.tablelog.client.Table;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.server.access.TlsFiles;
+import io.tablelog.storage.StorageException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import okhttp3.tls.HeldCertificate;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Clients and servers find the servers that the warehouse lists. */
+@Tag("slow")
+class MembershipTest extends ServerFixture {
+  private static final String DIRECT = "";
+
+  @TempDir private Path directory;
+  private long batchCount;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followsTheReplacementOfAllServers(boolean configuresFirstServer) throws Exception {
+    TableServer first = startListedServer(configureServer());
+    Catalog client =
+        configuresFirstServer ? openClient(first) : closeLater(configureClient().build());
+    Table table = client.createTable(TABLE, DEFINITION);
+    waitUntil(() -> appendAndGetCommitter(table).equals(first.getAddress()));
+
+    TableServer second = startListedServer(configureServer());
+    first.close();
+    assertThat(client.listServers())
+        .containsExactlyInAnyOrder(first.getAddress(), second.getAddress());
+    assertThat(client.removeServers(List.of(first.getAddress())))
+        .containsExactly(second.getAddress());
+
+    waitUntil(() -> appendAndGetCommitter(table).equals(second.getAddress()));
+    assertThat(table.getSnapshot().getRowCount()).isEqualTo(batchCount);
+  }
+
+  @Test
+  void findsTheOtherMembersOfAServer() throws Exception {
+    TableServer first = startListedServer(configureServer());
+    TableServer second = startListedServer(configureServer());
+
+    waitUntil(() -> fetchPath(second, "/status.json").body().contains(first.getAddress()));
+    first.close();
+    openClient(second).removeServers(List.of(first.getAddress(), second.getAddress()));
+
+    waitUntil(() -> !fetchPath(second, "/status.json").body().contains(first.getAddress()));
+    assertThat(openClient(second).listServers()).containsExactly(second.getAddress());
+  }
+
+  @Test
+  void commitsDirectlyOnRequestOrIfTheListedServersHaveStopped() throws IOException {
+    TableServer server = startListedServer(configureServer());
+    openClient(server).createTable(TABLE, DEFINITION);
+
+    assertThat(appendAndGetCommitter(configureClient(CatalogBuilder.NO_SERVERS))).isEqualTo(DIRECT);
+    server.close();
+    assertThat(appendAndGetCommitter(configureClient())).isEqualTo(DIRECT);
+  }
+
+  @Test
+  void worksWithoutTheRightToReadTheList() throws IOException {
+    TableServer server = startListedServer(configureServer());
+    openClient(server).createTable(TABLE, DEFINITION);
+    CatalogBuilder restricted =
+        configureClient(server.getAddress())
+            .setObjectStore(
+                injectFailure(
+                    (method, key) -> key.startsWith("catalog.log"),
+                    new StorageException("AccessDenied", false)));
+
+    assertThat(appendAndGetCommitter(restricted)).isEqualTo(server.getAddress());
+  }
+
+  @Test
+  void sendsATokenOnlyToAListedServerWithATrustedCertificate() throws Exception {
+    TlsFiles tls = writeCertificate("trusted");
+    closeLater(configureClient().build()).createTable(TABLE, DEFINITION);
+    TableServer unusedPlain = startListedServer(configureServer());
+    TableServer unusedUntrusted =
+        startListedServer(configureServer().setTls(writeCertificate("other")));
+    CatalogBuilder trusting =
+        configureClient().setToken("secret").setTrustedCertificates(tls.certificateChain());
+
+    // These servers accept any token, so a client that had sent one would use them.
+    assertThat(appendAndGetCommitter(configureClient().setToken("secret"))).isEqualTo(DIRECT);
+    assertThat(appendAndGetCommitter(trusting.setTls(false))).isEqualTo(DIRECT);
+    assertThat(appendAndGetCommitter(trusting.setTls(true))).isEqualTo(DIRECT);
+
+    TableServer trusted = startListedServer(configureServer().setTls(tls));
+    Table table = closeLater(trusting.build()).loadTable(TABLE);
+    waitUntil(() -> appendAndGetCommitter(table).equals(trusted.getAddress()));
+  }
+
+  private TableServer startListedServer(ServerSettings.Builder settings) throws IOException {
+    return startServer(settings.setRegistersAddress(true));
+  }
+
+  private TlsFiles writeCertificate(String name) throws IOException {
+    HeldCertificate certificate =
+        new HeldCertificate.Builder().addSubjectAlternativeName("127.0.0.1").rsa2048().build();
+    return new TlsFiles(
+        Files.writeString(directory.resolve(name + ".pem"), certificate.certificatePem()),
+        Files.writeString(directory.resolve(name + ".key"), certificate.privateKeyPkcs8Pem()));
+  }
+
+  private String appendAndGetCommitter(CatalogBuilder client) {
+    try (Catalog catalog = client.build()) {
+      return appendAndGetCommitter(catalog.loadTable(TABLE));
+    }
+  }
+
+  private String appendAndGetCommitter(Table table) {
+    long version = appendBatch(table, "writer", ++batchCount).version();
+    for (long sequence = 1; ; sequence++) {
+      String key = table.getDirectory() + "/" + LogFile.getKey(sequence);
+      LogFile file =
+          LogFile.decodeBytes(sequence, store.getObject(key).join().orElseThrow().bytes());
+      if (file.body().getVersion() >= version) {
+        return file.body().getWriterAddress();
+      }
+    }
+  }
+}
