@@ -44,6 +44,16 @@ class DimensionReplayTest extends StreamFixture {
   }
 
   @Test
+  void findsTheCommittedWriteInARenamedTable() throws Exception {
+    failAfterFirstWrite();
+    runSql("ALTER TABLE matched RENAME TO renamed", "INSERT INTO users VALUES (2, 'a')");
+    matchedTable = "renamed";
+    routeRows("output");
+    assertThat(queryRows("SELECT id FROM renamed")).containsExactly("1");
+    assertOutput("2", "3");
+  }
+
+  @Test
   void readsACorrectedDimensionIfTheFirstWriteHasFailed() throws Exception {
     valueExpression = "if(users.p = 'a', raise_error('invalid user'), users.p)";
     assertThatThrownBy(() -> routeRows("output")).hasStackTraceContaining("invalid user");
@@ -77,7 +87,8 @@ class DimensionReplayTest extends StreamFixture {
       value = {
         "users | INSERT INTO users VALUES (2, 'a')",
         "users | ALTER TABLE users ADD COLUMN note STRING; INSERT INTO users VALUES (2, 'a', '')",
-        "output | REPLACE TABLE users AS SELECT id, 'a' AS p FROM range(1, 3)"
+        "output | REPLACE TABLE users AS SELECT id, 'a' AS p FROM range(1, 3)",
+        "output | ALTER TABLE users RENAME TO former; CREATE TABLE users AS SELECT id, 'a' AS p FROM range(1, 3)"
       })
   void refusesAnInexactRemainingWriteUntilItIsAccepted(String target, String statements)
       throws Exception {

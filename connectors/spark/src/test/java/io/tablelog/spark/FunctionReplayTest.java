@@ -83,6 +83,16 @@ class FunctionReplayTest extends StreamFixture {
   }
 
   @Test
+  void refusesARemainingWriteAfterItsDimensionWasSwapped() throws Exception {
+    functionTransform = FunctionReplayTest::joinUsers;
+    runSql("CREATE TABLE next AS SELECT id, 'a' AS p FROM range(1, 3)");
+    failAfterFirstWrite();
+    runSql("ALTER TABLE users RENAME TO former", "ALTER TABLE next RENAME TO users");
+    assertRefusalUntilAccepted();
+    assertOutput("3");
+  }
+
+  @Test
   void refusesARemainingWriteToAChangedTableThatItReads() throws Exception {
     secondTable = "users";
     functionTransform = FunctionReplayTest::joinUsers;

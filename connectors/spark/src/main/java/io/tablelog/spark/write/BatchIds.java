@@ -94,8 +94,7 @@ public final class BatchIds {
       checkRetry(job, batch);
       if (job instanceof TableJob change
           && callInterruptibly(() -> batch.flatMap(change.getTable()::findBatch)).isEmpty()) {
-        ReplayChecks.checkNewWrite(
-            change.getTable().getCatalog(), change.getTable().getName(), batch);
+        ReplayChecks.checkNewWrite(change.getTable(), batch);
       }
     }
     JobResult result =

@@ -131,7 +131,8 @@ public final class CreationWrite extends PartitionedWrite implements RetryableWr
     var conversion =
         InputColumns.addCheck(List.of(), options.findReplaceWhere(target.definition().getSchema()));
     Optional<BatchId> batch = BatchIds.takeBatchId(rawOptions);
-    ReplayChecks.checkNewWrite(target.warehouse().getCatalog(), target.name(), batch);
+    ReplayChecks.checkNewWrite(
+        target.warehouse().getCatalog(), target.name(), target.name(), batch);
     TableCreation creation = beginCreation();
     Optional<ReadSet> reads = target.replaced().map(replaced -> recordReads(replaced, creation));
     var table =

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.UUID;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one attempt of foreachBatch has read so far, apart from {@link StaticReads}. A write may
@@ -32,7 +33,10 @@ final class FunctionInputs {
 
   /** The inputs that preceded {@code write}. They bind every replay once it is committed. */
   record Entry(
-      StaticReads.Write write, Map<String, Long> versionsByRead, Set<UnversionedInput> inputs) {}
+      StaticReads.Write write,
+      Map<String, Long> versionsByRead,
+      @Nullable Map<String, String> directoriesByLocation,
+      Set<UnversionedInput> inputs) {}
 
   private final String attemptId = UUID.randomUUID().toString();
   private final Set<UnversionedInput> inputs = new HashSet<>();
@@ -42,6 +46,12 @@ final class FunctionInputs {
   private final List<Entry> entries = new ArrayList<>();
   private final Map<String, Long> originalVersionsByRead = new HashMap<>();
   private final SetMultimap<String, String> originalContentIdsByName = HashMultimap.create();
+
+  private final ReadDirectories directories;
+
+  FunctionInputs(ReadDirectories directories) {
+    this.directories = directories;
+  }
 
   /** Loads the inputs of the writes that earlier attempts have committed. */
   synchronized void loadOriginalInputs(StreamExecution query) {
@@ -54,6 +64,11 @@ final class FunctionInputs {
       if (entry.write().mayBeCommitted()) {
         entries.add(entry);
         originalVersionsByRead.putAll(entry.versionsByRead());
+        directories.addOriginalReads(
+            entry.versionsByRead().keySet().stream()
+                .map(read -> read.substring(0, read.lastIndexOf('#')))
+                .toList(),
+            entry.directoriesByLocation());
         entry
             .inputs()
             .forEach(input -> originalContentIdsByName.put(input.name(), input.contentId()));
@@ -64,7 +79,12 @@ final class FunctionInputs {
   /** Must precede the commit of {@code write}. Stores nothing if there are no inputs. */
   synchronized void storeInputs(StreamExecution query, StaticReads.Write write) {
     if (!inputs.isEmpty() || !versionsByRead.isEmpty()) {
-      entries.add(new Entry(write, Map.copyOf(versionsByRead), Set.copyOf(inputs)));
+      entries.add(
+          new Entry(
+              write,
+              Map.copyOf(versionsByRead),
+              directories.getCurrentDirectories(),
+              Set.copyOf(inputs)));
       FILE.writeContent(
           query, new Content(MicroBatch.of(query).getSourceId(), entries), /* overwrites= */ true);
     }

@@ -48,7 +48,12 @@ public final class PinFunctionReads extends Rule<LogicalPlan> {
               }
               String location = ReplayChecks.getLocation(head.table());
               long headVersion = head.snapshot().getVersion();
-              long version = inputs.findOriginalVersion(location).orElse(headVersion);
+              boolean isOriginalTable =
+                  ReplayChecks.of(query).getDirectories().recordRead(head.table());
+              long version =
+                  isOriginalTable
+                      ? inputs.findOriginalVersion(location).orElse(headVersion)
+                      : headVersion;
               inputs.recordRead(location, version, isRetained);
               return version == headVersion
                   ? node

@@ -67,7 +67,8 @@ public final class PinReplayReads extends Rule<LogicalPlan> {
                 return node;
               }
               checks.recordRead(head);
-              return pinsReads
+              boolean isOriginalTable = checks.getDirectories().recordRead(head.table());
+              return pinsReads && isOriginalTable
                   ? pinRelation((DataSourceV2Relation) node, head, batch, originalVersions, checks)
                   : node;
             }));

@@ -42,7 +42,8 @@ final class ReplayChecks {
   private final Map<String, Long> unavailableVersionsByTable = new ConcurrentHashMap<>();
   private final Map<String, TableVersion> unreadHeadsByTable = new ConcurrentHashMap<>();
 
-  private final FunctionInputs functionInputs = new FunctionInputs();
+  private final ReadDirectories directories = new ReadDirectories();
+  private final FunctionInputs functionInputs = new FunctionInputs(directories);
   private final List<StaticReads.Write> storedWrites = new ArrayList<>();
   private volatile boolean areStoredReadsFinal;
 
@@ -61,7 +62,13 @@ final class ReplayChecks {
   }
 
   /** Must precede each write that no attempt has committed. It does nothing outside a stream. */
-  static void checkNewWrite(Catalog catalog, String tableName, Optional<BatchId> batch) {
+  static void checkNewWrite(Table table, Optional<BatchId> batch) {
+    checkNewWrite(table.getCatalog(), table.getName(), table.getReference(), batch);
+  }
+
+  /** Checks a write to a table that need not exist, which a replay finds by {@code reference}. */
+  static void checkNewWrite(
+      Catalog catalog, String tableName, String reference, Optional<BatchId> batch) {
     StreamExecution query = StreamingQueries.findCurrentQuery().orElse(null);
     if (query == null || !StreamingQueries.usesForeachBatch(query)) {
       return;
@@ -75,12 +82,16 @@ final class ReplayChecks {
             checks.checkFunctionInputs();
           }
           if (batch.isPresent()) {
-            StaticReads.Write write = StaticReads.Write.of(catalog, tableName, batch.get());
+            StaticReads.Write write = StaticReads.Write.of(catalog, reference, batch.get());
             checks.storeReads(query, write);
             checks.functionInputs.storeInputs(query, write);
           }
           checks.functionInputs.recordWrite(location, batch);
         });
+  }
+
+  ReadDirectories getDirectories() {
+    return directories;
   }
 
   FunctionInputs getFunctionInputs() {
@@ -112,7 +123,11 @@ final class ReplayChecks {
     storedWrites.add(write);
     StaticReads.FILE.writeContent(
         query,
-        new StaticReads(MicroBatch.of(query).getSourceId(), readVersionsByTable, storedWrites),
+        new StaticReads(
+            MicroBatch.of(query).getSourceId(),
+            readVersionsByTable,
+            directories.getCurrentDirectories(),
+            storedWrites),
         /* overwrites= */ true);
   }
 
@@ -127,6 +142,10 @@ final class ReplayChecks {
             .filter(reads -> reads.microBatchId().equals(MicroBatch.of(query).getSourceId()))
             .filter(StaticReads::mayHaveCommit);
     areStoredReadsFinal = original.isPresent();
+    original.ifPresent(
+        reads ->
+            directories.addOriginalReads(
+                reads.versionsByLocation().keySet(), reads.directoriesByLocation()));
     return original.map(StaticReads::versionsByLocation).orElse(Map.of());
   }
 
@@ -135,6 +154,11 @@ final class ReplayChecks {
   }
 
   private void checkReads(String targetLocation) {
+    for (String location : directories.listRenamedTables()) {
+      refuseReplay(
+          "a committed write got its rows before a rename changed which table %s is"
+              .formatted(location));
+    }
     Long unreadVersion = unreadVersionsByTable.get(targetLocation);
     if (unreadVersion != null) {
       refuseReplay(

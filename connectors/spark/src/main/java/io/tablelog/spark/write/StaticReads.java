@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The versions of the static tables from which an attempt of foreachBatch got its rows. The attempt
@@ -19,12 +20,20 @@ import org.apache.spark.sql.SparkSession;
  *
  * @param microBatchId the result of {@link MicroBatch#getSourceId}
  * @param versionsByLocation has the keys of {@link Warehouse#resolveTableLocation}
+ * @param directoriesByLocation see {@link ReadDirectories#addOriginalReads}
  */
-record StaticReads(String microBatchId, Map<String, Long> versionsByLocation, List<Write> writes) {
+record StaticReads(
+    String microBatchId,
+    Map<String, Long> versionsByLocation,
+    @Nullable Map<String, String> directoriesByLocation,
+    List<Write> writes) {
   static final CheckpointFile<StaticReads> FILE =
       new CheckpointFile<>("tablelog-static-reads", StaticReads.class);
 
-  /** A write whose batch was not committed when it began. */
+  /**
+   * A write whose batch was not committed when it began. {@code tableName} may be the result of
+   * {@link Table#getReference}.
+   */
   record Write(
       String catalogName, String tableName, String location, String writerId, long batchNumber) {
     static Write of(Catalog catalog, String tableName, BatchId batch) {

@@ -78,7 +78,7 @@ final class TablelogWrite extends PartitionedWrite implements RetryableWrite {
     List<Expression> conversion =
         InputColumns.addCheck(InputColumns.createConversion(version, info.schema()), condition);
     Optional<BatchId> batch = BatchIds.takeBatchId(info.options());
-    ReplayChecks.checkNewWrite(version.table().getCatalog(), version.table().getName(), batch);
+    ReplayChecks.checkNewWrite(version.table(), batch);
     checkLaterBranches(branches, batch);
     ReadSet reads = ReadSet.findReads(version, info.options(), overwrites);
     branches.keySet().stream()

@@ -71,7 +71,7 @@ public final class UpsertWrite
     UpsertOptions options =
         new UpsertOptions(OPTIONS.parseOptions(info.options().asCaseSensitiveMap()));
     Optional<BatchId> batch = BatchIds.takeBatchId(info.options());
-    ReplayChecks.checkNewWrite(target.table().getCatalog(), target.table().getName(), batch);
+    ReplayChecks.checkNewWrite(target.table(), batch);
     PreviousBatch previous = callInterruptibly(() -> batch.map(this::findPredecessor)).orElse(null);
     ReadSet reads = ReadSet.findUpsertReads(target, info.options());
     return new ChangeBatchWrite(
