@@ -127,6 +127,10 @@ public final class QueryRunner {
     for (Source source : sources) {
       scans.add(createView(source, copiesLiveRows, downloads));
     }
+    // Within the statement, a column that a view's table has lost could bind to an outer table.
+    for (String query : statement.getViewQueries()) {
+      var unused = session.describeQuery("FROM query(" + Sql.quoteText(query) + ")");
+    }
     // Binding evaluates no row, so its errors are final.
     Map<String, String> types =
         session.describeQuery("FROM query(" + Sql.quoteText(statement.getSql()) + ")");

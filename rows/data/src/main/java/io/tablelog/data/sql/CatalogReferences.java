@@ -4,7 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Sets;
+import com.google.common.base.Ascii;
+import io.tablelog.client.TableNotFoundException;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.data.engine.Session;
 import java.util.ArrayList;
@@ -40,20 +41,22 @@ public record CatalogReferences(
         .map(TableNames::normalizeName);
   }
 
-  /** Returns whether {@code tree} has changed. */
-  boolean replaceReferences(Session session, JsonNode tree) {
-    return replaceReferences(session, tree, Set.of(), new AtomicInteger());
+  /**
+   * Adds each inserted query to {@code viewQueries}, and returns whether {@code tree} has changed.
+   */
+  boolean replaceReferences(Session session, JsonNode tree, List<String> viewQueries) {
+    return replaceReferences(session, tree, /* isView= */ false, new AtomicInteger(), viewQueries);
   }
 
   private boolean replaceReferences(
-      Session session, JsonNode tree, Set<String> outerNames, AtomicInteger viewCount) {
+      Session session,
+      JsonNode tree,
+      boolean isView,
+      AtomicInteger viewCount,
+      List<String> viewQueries) {
     Set<String> subqueryNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     List<ObjectNode> references = new ArrayList<>();
-    collectNodes(tree, subqueryNames, references);
-    checkArgument(
-        outerNames.stream().noneMatch(subqueryNames::contains),
-        "A view and the query that reads it define the same name in WITH clauses, one of %s; rename one",
-        subqueryNames);
+    collectNodes(tree, Set.of(), subqueryNames, references);
     boolean isEdited = false;
     for (ObjectNode reference : references) {
       JsonNode path = reference.at("/qualified_name/path");
@@ -61,15 +64,21 @@ public record CatalogReferences(
       String namespace = path.size() == 1 ? TableNames.DEFAULT_NAMESPACE : path.path(0).asText();
       boolean isInCatalog =
           TableNames.isValid(simpleName)
-              && (path.size() == 1
-                  ? !subqueryNames.contains(simpleName)
-                  : path.size() == 2 && isNamespace.test(namespace));
+              && (path.size() == 1 || (path.size() == 2 && isNamespace.test(namespace)));
       if (!isInCatalog) {
         continue;
       }
-      String query =
-          findViewQuery.apply(TableNames.qualifyName(namespace, simpleName)).orElse(null);
-      if (query == null && path.size() == 1 && outerNames.isEmpty()) {
+      String query;
+      try {
+        query = findViewQuery.apply(TableNames.qualifyName(namespace, simpleName)).orElse(null);
+      } catch (TableNotFoundException absent) {
+        // DuckDB decides whether this is a forward reference.
+        if (path.size() == 1 && subqueryNames.contains(simpleName)) {
+          continue;
+        }
+        throw absent;
+      }
+      if (query == null && path.size() == 1 && !isView) {
         continue;
       }
       isEdited = true;
@@ -87,9 +96,10 @@ public record CatalogReferences(
             simpleName,
             MAX_VIEW_COUNT);
         JsonNode body = SqlParser.parseSelect(session, query);
-        replaceReferences(session, body, Sets.union(subqueryNames, outerNames), viewCount);
+        replaceReferences(session, body, /* isView= */ true, viewCount, viewQueries);
         // The view's author must not reach the files of whoever runs it.
         ReadOnlyRules.checkTree(body, /* fileAccessAllowed= */ false);
+        viewQueries.add(SqlParser.formatQuery(session, body));
         ObjectNode subquery =
             (ObjectNode) SqlParser.parseExpression(session, "(SELECT 1)").path("subquery");
         reference
@@ -101,12 +111,21 @@ public record CatalogReferences(
     return isEdited;
   }
 
+  /** Collects all names of WITH clauses, and the references that none of them shadows. */
   private static void collectNodes(
-      JsonNode node, Set<String> subqueryNames, List<ObjectNode> references) {
+      JsonNode node,
+      Set<String> namesInScope,
+      Set<String> subqueryNames,
+      List<ObjectNode> references) {
     node.at("/cte_map/map").forEach(entry -> subqueryNames.add(entry.path("key").asText()));
-    if (node.path("type").asText().equals("BASE_TABLE")) {
+    if (node.path("type").asText().equals("BASE_TABLE")
+        && (node.at("/qualified_name/path").size() > 1
+            || !namesInScope.contains(Ascii.toLowerCase(node.path("table_name").asText())))) {
       references.add((ObjectNode) node);
     }
-    node.forEach(child -> collectNodes(child, subqueryNames, references));
+    WithScopes.visitChildren(
+        node,
+        namesInScope,
+        (child, names) -> collectNodes(child, names, subqueryNames, references));
   }
 }

@@ -3,7 +3,6 @@ package io.tablelog.data.sql;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
-import com.google.common.collect.ImmutableSet;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.schema.Field;
@@ -13,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -23,6 +21,7 @@ public final class SelectStatement {
   private final String sql;
   private final ColumnUsage columnUsage;
   private final List<JsonNode> tableReferences = new ArrayList<>();
+  private final List<String> viewQueries = new ArrayList<>();
   private final List<ParquetScan> parquetScans = new ArrayList<>();
   private final Set<String> tableNames = new TreeSet<>();
   private final IdentityHashMap<JsonNode, JsonNode> selectsByFilteredReference =
@@ -36,7 +35,7 @@ public final class SelectStatement {
   public SelectStatement(Session session, String sql, CatalogReferences references) {
     this.session = session;
     JsonNode tree = SqlParser.parseSelect(session, sql);
-    boolean isEdited = references.replaceReferences(session, tree);
+    boolean isEdited = references.replaceReferences(session, tree, viewQueries);
     isEdited |= PipeCopies.replacePipes(session, tree);
     this.columnUsage = new ColumnUsage(tree);
     visitNode(tree, tree, Set.of());
@@ -49,6 +48,11 @@ public final class SelectStatement {
   /** Returns the statement in a form that can run more than once. */
   public String getSql() {
     return sql;
+  }
+
+  /** Returns the queries of the views that {@link #getSql} contains. */
+  public List<String> getViewQueries() {
+    return Collections.unmodifiableList(viewQueries);
   }
 
   /** Returns a superset of the columns of {@code schema} that the statement reads. */
@@ -129,32 +133,8 @@ public final class SelectStatement {
       }
       default -> {}
     }
-    Set<String> names = outerNames;
-    for (JsonNode entry : node.at("/cte_map/map")) {
-      subqueryNames.add(entry.path("key").asText());
-      visitNode(entry, query, names);
-      names = addName(names, entry.path("key"));
-    }
-    if (node.isArray()) {
-      node.forEach(element -> visitNode(element, query, outerNames));
-    }
-    for (Map.Entry<String, JsonNode> child : node.properties()) {
-      boolean isRecursiveTerm =
-          node.path("type").asText().equals("RECURSIVE_CTE_NODE") && child.getKey().equals("right");
-      if (!child.getKey().equals("cte_map")) {
-        visitNode(
-            child.getValue(),
-            query,
-            isRecursiveTerm ? addName(names, node.path("cte_name")) : names);
-      }
-    }
-  }
-
-  private static Set<String> addName(Set<String> names, JsonNode name) {
-    return ImmutableSet.<String>builder()
-        .addAll(names)
-        .add(Ascii.toLowerCase(name.asText()))
-        .build();
+    node.at("/cte_map/map").forEach(entry -> subqueryNames.add(entry.path("key").asText()));
+    WithScopes.visitChildren(node, outerNames, (child, names) -> visitNode(child, query, names));
   }
 
   /** Finds the tables whose rows can be filtered by the WHERE clause before they are joined. */

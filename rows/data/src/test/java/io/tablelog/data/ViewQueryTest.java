@@ -1,0 +1,46 @@
+package io.tablelog.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.View;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The names in a view mean the same in every query that reads it. */
+class ViewQueryTest extends WarehouseTest {
+  @BeforeEach
+  void createViews() {
+    appendRows(createTable("id bigint"), createRow(1L));
+    Map.of(
+            "plain", "SELECT id FROM t",
+            "shifted", "WITH t AS (SELECT id + 10 AS id FROM t) FROM t",
+            "outdated", "SELECT dropped AS id FROM t")
+        .forEach((name, sql) -> catalog.createView(new View(name, "duckdb", sql, Map.of())));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          WITH t AS (SELECT 99 AS id) FROM plain | 1
+          WITH T AS (SELECT 99 AS id) FROM shifted | 11
+          WITH plain AS (SELECT id + 1 AS id FROM plain) FROM plain | 2
+          SELECT plain.id FROM plain, (WITH plain AS (SELECT 99) FROM plain) | 1
+          WITH RECURSIVE t AS (SELECT 0::BIGINT AS n UNION ALL SELECT n + id FROM t, shifted WHERE n < 20) SELECT max(n) FROM t | 22
+          """)
+  void resolvesANameInTheScopeOfItsWithClause(String sql, long expectedValue) {
+    assertThat(queryRows(sql)).containsExactly(List.of(expectedValue));
+  }
+
+  @Test
+  void refusesToTakeAMissingColumnOfAViewFromTheQuery() {
+    assertThatThrownBy(() -> queryRows("SELECT id FROM (SELECT 5 AS dropped), outdated"))
+        .hasMessageContaining("\"dropped\" not found");
+  }
+}
