@@ -21,13 +21,16 @@ public final class MigrationSources {
 
   private MigrationSources() {}
 
-  /** Returns the source of the current incarnation. */
+  /** Returns the source of the current incarnation, or of the one that an undrop continues. */
   public static Optional<MigrationSource> findSource(TableHeaderOrBuilder header) {
     int count = header.getSourcesCount();
     return count == 0 || !header.hasDefinition()
         ? Optional.empty()
         : Optional.of(header.getSources(count - 1))
-            .filter(source -> source.getIncarnation() == header.getIncarnation());
+            .filter(
+                source ->
+                    source.getIncarnation() == header.getIncarnation()
+                        || source.getIncarnation() == header.getOriginalIncarnation());
   }
 
   /** Returns whether a migration has yet to add some of the table's files. */

@@ -208,6 +208,23 @@ class AdoptionTest extends MigrationTestBase {
   }
 
   @Test
+  void recognizesARerunAfterAnUndrop() throws IOException {
+    TestSource source = createSource("delta");
+    Path removed = source.appendFile(1).path();
+    Path kept = source.appendFile(2).path();
+    migrateSource(source);
+    adoptSource(source);
+    catalog.dropTable(NAME);
+    catalog.undropTable(NAME);
+
+    assertThat(adoptSource(source).duplicate()).isTrue();
+    deletePartition(1);
+    loadTable().runCleanup(ERASURE);
+    assertThat(removed).doesNotExist();
+    assertThat(kept).exists();
+  }
+
+  @Test
   void refusesImportOfAdoptedFileAfterDrop() throws IOException {
     TestSource source = createSource("delta");
     source.appendFile(1);
