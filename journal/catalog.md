@@ -34,6 +34,18 @@ Reading only the catalog would be faster, but would omit a table that an earlier
 - Seed 27 of the simulation showed that a warehouse got no catalog if its first table was created with rows: the creation's lease began the table's log, so the warehouse looked old. Opening that lease now creates the catalog.
 - With uniformly drawn names, the simulation committed only about one rename for each seed. It now prefers a used source and a free target.
 
+## Faults that a model tester found
+
+| Fault | Fix | Test |
+|---|---|---|
+| Spark stored a replay's read versions and committed writes by name. After a rename between two attempts, rows reached neither target. | Writes are stored by directory. Reads keep the name as their key, which released checkpoints have, and add the directory; a mismatch refuses the remaining writes. | `DimensionReplayTest`, `FunctionReplayTest` |
+| A server that had missed a rename applied the former name's rights. | The commit loop checks `authorized_name`. Reading the head for each commit would cost a request, and leave a race. | `SequencingTest`, `WarehouseCatalogTest` |
+| A delayed copy of a refused rename landed once the name was free, and a copy of a creation brought back a dropped view or namespace. | Receipts in the catalog, at one write for each refusal. A fence in the table's log was rejected, because a refused rename would then lock earlier releases out. | `DelayedCatalogRequestTest`, the simulation |
+| A table that was created again without the catalog was not listed. | Listings open such directories, so their cost grows with the number of dropped names. | `WarehouseCatalogTest` |
+| A server's cleanup bypassed the catalog, and left expired entries. | It commits through `CatalogService`. | the same |
+| A column that a view's table had lost bound to a table of the outer query. Equal names in WITH clauses were refused. | Each view is also bound alone, and names follow their scope. | `ViewQueryTest` |
+| A rerun of `adopt` failed after an undrop. | The source also matches the original incarnation. | `AdoptionTest` |
+
 ## Open
 
 A table that is dropped without the catalog stays listed until its entry is refreshed. Only opening every table, or a feature that locks earlier releases out of every table, would prevent that.

@@ -387,6 +387,10 @@ public final class AsyncCatalog {
                     }));
   }
 
+  long createRequestId() {
+    return scheduler.nextRandomLong();
+  }
+
   Instant getWallTime() {
     return scheduler.getWallTime();
   }

@@ -111,6 +111,7 @@ record CatalogClient(AsyncCatalog catalog, CatalogLog log, TableService service)
 
   /** Yields whether the catalog has changed. */
   CompletableFuture<Boolean> submitChange(CatalogChange.Builder change) {
+    change.setRequestId(catalog.createRequestId());
     return Futures.callOperation(() -> service.submitCommit(CatalogService.createRequest(change)))
         .thenApply(response -> !RefusalException.requireAccepted(response).getDuplicate())
         .exceptionally(

@@ -316,6 +316,34 @@ class SequencingTest extends SequencingFixture {
     assertThat(readTags(table, 1)).containsExactly("a");
   }
 
+  @Test
+  void appliesTheRightsOfTheNewNameToABatch(@TempDir Path directory) throws Exception {
+    String grants =
+        "[{\"principal\": \"loader\", \"token_sha256\": \"%s\", \"rights\": {\"a\": \"write\", \"b\": \"write\"}}]"
+            .formatted(LeaseHolders.hashToken("loader"));
+    // The sequencer commits directly, so the server does not see its commits.
+    CatalogBuilder direct = configureClient().setDirectFallback(true);
+    TableServer server =
+        startServer(
+            configureServer()
+                .setTokenFile(Files.writeString(directory.resolve("tokens.json"), grants))
+                .setEnvironment(ENVIRONMENT)
+                .setSequencerAddress("127.0.0.1:" + startSequencer(direct, Optional.empty())));
+    Catalog administrator = closeLater(direct.build());
+    Table table = administrator.createTable("a", KEYED_DEFINITION);
+    Table writer =
+        closeLater(configureClient(server.getAddress()).setToken("loader").build()).loadTable("a");
+    upsertRow(writer, "a", 0, ROW).join();
+
+    administrator.renameTable("a", "b");
+    upsertRow(writer, "b", 0, ROW).join();
+    administrator.renameTable("b", "secret");
+
+    assertThatThrownBy(() -> upsertRow(writer, "c", 0, ROW).join())
+        .hasMessageContaining("right on table secret");
+    assertThat(table.findLastBatch("c")).isEmpty();
+  }
+
   private static void waitForIdleSequencers(Table table) throws InterruptedException {
     waitUntil(
         () ->

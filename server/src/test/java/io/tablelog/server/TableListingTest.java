@@ -44,7 +44,7 @@ final class TableListingTest extends ServerFixture {
   void omitsATableThatTheStorageRoleMayNotRead() {
     ObjectStore role =
         injectFailure(
-            (method, key) -> key.startsWith("other/") || key.startsWith("catalog.log/"),
+            (method, key) -> !key.isEmpty() && !key.startsWith(TABLE + "/"),
             new StorageException("GET failed", "HTTP 403 AccessDenied", false, null));
 
     assertThat(openDirectClient(role).listTables()).containsExactly(TABLE);

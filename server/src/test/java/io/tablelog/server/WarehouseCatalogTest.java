@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.reflect.Reflection;
+import io.tablelog.client.Append;
+import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.DefinitionCheck;
 import io.tablelog.client.DroppedTable;
 import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
@@ -14,6 +17,7 @@ import io.tablelog.client.View;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.state.LeaseHolders;
+import io.tablelog.server.maintenance.CleanupSchedule;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import io.tablelog.testing.KnownBugs;
@@ -25,8 +29,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -129,6 +133,69 @@ final class WarehouseCatalogTest extends ServerFixture {
   }
 
   @Test
+  void appliesTheRightsOfTheNewNameOnAServerThatMissedTheRename(@TempDir Path directory)
+      throws IOException {
+    Path tokens =
+        Files.writeString(
+            directory.resolve("tokens.json"),
+            "[%s]".formatted(formatGrant("loader", "'a':'write','b':'write'")));
+    TableServer server = startServer(configureServer().setTokenFile(tokens));
+    Catalog direct = openDirectClient(store);
+    direct.createTable("a", DEFINITION);
+    Table table =
+        closeLater(configureClient(server.getAddress()).setToken("loader").build()).loadTable("a");
+    Catalog loader = table.getCatalog();
+    Append allowed = closeLater(table.beginAppend());
+    allowed.setDefinitionCheck(DefinitionCheck.NONE);
+    writeFile(table, allowed);
+    direct.renameTable("a", "b");
+    allowed.commitBatch(BatchId.of("loader", 0));
+
+    Append denied = closeLater(loader.loadTable("b").beginAppend());
+    denied.setDefinitionCheck(DefinitionCheck.NONE);
+    writeFile(table, denied);
+    direct.renameTable("b", "secret");
+
+    assertThatThrownBy(() -> denied.commitBatch(BatchId.of("loader", 1)))
+        .isInstanceOf(PermissionDeniedException.class);
+    assertThat(direct.loadTable("secret").getSnapshot().getFileCount()).isEqualTo(1);
+  }
+
+  @Test
+  void listsATableThatWasCreatedAgainWithoutTheCatalog() {
+    Catalog catalog = openDirectClient(store);
+    catalog.createTable(TABLE, DEFINITION);
+    catalog.dropTable(TABLE);
+
+    openClientWithoutCatalog().createTable(TABLE, DEFINITION);
+
+    assertThat(catalog.listTables()).containsExactly(TABLE);
+  }
+
+  @Test
+  void recordsDropsAndExpiryInTheCleanupOfAServer() throws Exception {
+    Catalog catalog =
+        openClient(
+            startServer(
+                configureServer()
+                    .setCleanup(
+                        Optional.of(
+                            new CleanupSchedule(
+                                Duration.ofMillis(20), Optional.of(Duration.ZERO))))));
+    catalog.createNamespace("sales");
+    catalog.createTable("sales.a", DEFINITION);
+    catalog.createTable("sales.b", DEFINITION);
+    catalog.createTable(TABLE, DEFINITION);
+    catalog.dropTable("sales.a");
+    catalog.renameTable("sales.b", "sales.a");
+
+    openClientWithoutCatalog().dropTable(TABLE);
+
+    waitUntil(() -> catalog.listDroppedTables().equals(List.of(new DroppedTable(TABLE, TABLE))));
+    assertThat(catalog.listTables()).containsExactly("sales.a");
+  }
+
+  @Test
   void forgetsAnExpiredTableWhoseNameWasTaken() throws IOException {
     Catalog catalog = openClient(startServer(configureServer()));
     catalog.createNamespace("sales");
@@ -174,22 +241,24 @@ final class WarehouseCatalogTest extends ServerFixture {
   void omitsATableThatWasDroppedWithoutTheCatalog() throws Exception {
     Catalog catalog = closeLater(Catalog.builder().setObjectStore(store).build());
     catalog.createTable(TABLE, DEFINITION);
-    ObjectStore role =
-        Reflection.newProxy(
-            ObjectStore.class,
-            (proxy, method, arguments) ->
-                method.getName().equals("getObject")
-                        && arguments[0].toString().startsWith("catalog.log/")
-                    ? CompletableFuture.failedFuture(
-                        new StorageException("GET failed", "HTTP 403 AccessDenied", false, null))
-                    : method.invoke(store, arguments));
 
-    closeLater(Catalog.builder().setObjectStore(role).build()).dropTable(TABLE);
+    openClientWithoutCatalog().dropTable(TABLE);
 
     List<String> names = catalog.listTables();
     catalog.upgradeWarehouse();
     assertThat(catalog.listTables()).isEmpty();
     KnownBugs.expectFailure("catalog-lists-dropped-table", () -> assertThat(names).isEmpty());
+  }
+
+  private Catalog openDirectClient(ObjectStore role) {
+    return closeLater(Catalog.builder().setObjectStore(role).build());
+  }
+
+  private Catalog openClientWithoutCatalog() {
+    return openDirectClient(
+        injectFailure(
+            (method, key) -> key.startsWith("catalog.log/"),
+            new StorageException("GET failed", "HTTP 403 AccessDenied", false, null)));
   }
 
   private static String formatGrant(String token, String rights) {

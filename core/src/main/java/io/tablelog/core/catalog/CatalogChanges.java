@@ -16,10 +16,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Applies the changes that a client requests of the catalog itself. Thread-safe. */
-record CatalogChanges(CatalogLog log, NameClaims claims, RenameRule renameRule) {
+record CatalogChanges(
+    CatalogLog log, NameClaims claims, RenameRule renameRule, CatalogRequest request) {
   private static final int MAX_VIEW_BYTE_COUNT = 256 << 10;
 
   /** Yields false if the catalog already was as requested. */
@@ -29,7 +31,7 @@ record CatalogChanges(CatalogLog log, NameClaims claims, RenameRule renameRule) 
           .thenCompose(state -> log.createCatalog().thenApply(unused -> !state.hasCatalog()));
     }
     return log.createIfWarehouseIsNew()
-        .thenCompose(first -> claims.runAttempts(first, state -> attemptChange(state, change)));
+        .thenCompose(first -> request.runAttempts(first, state -> attemptChange(state, change)));
   }
 
   static void requireCatalog(CatalogState state) {
@@ -65,6 +67,7 @@ record CatalogChanges(CatalogLog log, NameClaims claims, RenameRule renameRule) 
                     ? completedFuture(false)
                     : claims
                         .claimName(
+                            request,
                             state,
                             name,
                             Optional.empty(),
@@ -81,15 +84,25 @@ record CatalogChanges(CatalogLog log, NameClaims claims, RenameRule renameRule) 
   }
 
   private CompletableFuture<Boolean> createNamespace(String namespace) {
-    AtomicBoolean isNew = new AtomicBoolean();
-    return log.updateState(
+    return completeRequest(
+        current ->
+            current.hasNamespace(namespace)
+                ? List.of()
+                : List.of(CatalogRecord.newBuilder().setAddNamespace(namespace).build()));
+  }
+
+  /** Appends the result of {@code decideRecords}, and yields whether that had a record. */
+  private CompletableFuture<Boolean> completeRequest(
+      Function<CatalogState, List<CatalogRecord>> decideRecords) {
+    AtomicBoolean isChanged = new AtomicBoolean();
+    return request
+        .updateState(
             current -> {
-              isNew.set(!current.hasNamespace(namespace));
-              return isNew.get()
-                  ? List.of(CatalogRecord.newBuilder().setAddNamespace(namespace).build())
-                  : List.of();
+              List<CatalogRecord> records = decideRecords.apply(current);
+              isChanged.set(!records.isEmpty());
+              return request.addReceipt(records);
             })
-        .thenApply(unused -> isNew.get());
+        .thenApply(unused -> isChanged.get());
   }
 
   private CompletableFuture<Boolean> dropNamespace(CatalogState state, String namespace) {
@@ -97,15 +110,18 @@ record CatalogChanges(CatalogLog log, NameClaims claims, RenameRule renameRule) 
         !namespace.equals(TableNames.DEFAULT_NAMESPACE),
         "The namespace %s cannot be dropped",
         namespace);
-    if (!state.hasNamespace(namespace)) {
-      return completedFuture(false);
-    }
+
     Optional<String> name = findPossibleTable(state, namespace);
-    CompletableFuture<CatalogState> dropped =
+    CompletableFuture<Boolean> dropped =
         name.isPresent()
-            ? claims.revokeClaim(state, state.findClaimant(name.get()).orElseThrow(), name.get())
-            : log.updateState(
+            ? claims
+                .revokeClaim(state, state.findClaimant(name.get()).orElseThrow(), name.get())
+                .thenApply(unused -> true)
+            : completeRequest(
                 current -> {
+                  if (!current.hasNamespace(namespace)) {
+                    return List.of();
+                  }
                   NameClaims.requireCurrent(findPossibleTable(current, namespace).isEmpty());
                   for (ViewEntry view : current.listViews()) {
                     if (TableNames.getNamespace(view.getName()).equals(namespace)) {
@@ -115,7 +131,7 @@ record CatalogChanges(CatalogLog log, NameClaims claims, RenameRule renameRule) 
                   return List.of(CatalogRecord.newBuilder().setRemoveNamespace(namespace).build());
                 });
     return Futures.recoverFailure(
-        dropped.thenApply(unused -> true),
+        dropped,
         CatalogRefusal.class,
         used -> {
           throw new CatalogRefusal(
@@ -153,24 +169,13 @@ record CatalogChanges(CatalogLog log, NameClaims claims, RenameRule renameRule) 
     if (takesName && change.hasPrevious()) {
       renameRule.checkRename(previous.getName(), next.getName());
     }
+    Function<CatalogState, List<CatalogRecord>> decideRecords =
+        current -> request.addReceipt(listViewRecords(current, change));
     CompletableFuture<CatalogState> changed =
         takesName
-            ? claims.claimName(
-                state,
-                next.getName(),
-                Optional.empty(),
-                current -> listViewRecords(current, change))
-            : log.updateState(current -> listViewRecords(current, change));
-    return Futures.recoverFailure(
-        changed.thenApply(unused -> true),
-        CatalogRefusal.class,
-        refusal -> {
-          // Another copy of the request may have caused the refusal.
-          if (log.getKnownState().findView(next.getName()).equals(Optional.of(next))) {
-            return completedFuture(true);
-          }
-          throw refusal;
-        });
+            ? claims.claimName(request, state, next.getName(), Optional.empty(), decideRecords)
+            : request.updateState(decideRecords);
+    return changed.thenApply(unused -> true);
   }
 
   private static List<CatalogRecord> listViewRecords(CatalogState state, ViewChange change) {

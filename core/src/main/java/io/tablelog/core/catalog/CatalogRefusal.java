@@ -20,6 +20,10 @@ final class CatalogRefusal extends RuntimeException {
         Refusal.Reason.TABLE_EXISTS, "%s %s exists already".formatted(kind, name));
   }
 
+  boolean isForUsedName() {
+    return refusal.getReason() == Refusal.Reason.TABLE_EXISTS;
+  }
+
   CommitResponse toResponse() {
     return CommitResponse.newBuilder().setRefusal(refusal).build();
   }

@@ -141,7 +141,12 @@ public final class CatalogService implements TableService {
   }
 
   private CompletableFuture<CommitResponse> changeCatalog(CommitRequest request) {
-    return new CatalogChanges(log, claims, renameRule)
+    return new CatalogChanges(
+            log,
+            claims,
+            renameRule,
+            new CatalogRequest(
+                claims, request.getCatalogChange().getRequestId(), request.getTable()))
         .applyChange(request.getCatalogChange())
         .thenApply(
             isChanged ->
@@ -153,10 +158,17 @@ public final class CatalogService implements TableService {
   private CompletableFuture<CommitResponse> changeTable(
       CommitRequest request, RequestContext context) {
     checkArgument(!request.getRecord().hasSetNaming(), "Only the catalog can release a name");
+    CatalogRequest copies =
+        new CatalogRequest(
+            claims, request.getRecord().getEntry().getRequestId(), request.getTable());
     CompletableFuture<CatalogState> prepared =
         (createsTable(request) ? log.createIfWarehouseIsNew() : log.readState())
             .thenCompose(
-                first -> claims.runAttempts(first, state -> recordRequest(state, request)));
+                first ->
+                    copies.runAttempts(
+                        first,
+                        state -> recordRequest(copies, state, request).thenApply(unused -> true)))
+            .thenApply(unused -> log.getKnownState());
     // Until its first rename or release, a directory needs no claim to use its initial name.
     boolean needsCatalog =
         request.getRenameCount() > 0 || request.getRecord().getEntry().hasNaming();
@@ -176,7 +188,8 @@ public final class CatalogService implements TableService {
                                 : completedFuture(response)));
   }
 
-  private CompletableFuture<CatalogState> recordRequest(CatalogState state, CommitRequest request) {
+  private CompletableFuture<CatalogState> recordRequest(
+      CatalogRequest copies, CatalogState state, CommitRequest request) {
     Entry entry = request.getRecord().getEntry();
     if (entry.hasNaming()) {
       CatalogChanges.requireCatalog(state);
@@ -206,7 +219,7 @@ public final class CatalogService implements TableService {
               }
               // The name may be in use because another copy of the request has landed meanwhile.
               return Futures.recoverFailure(
-                  claims.addPendingName(state, head, name),
+                  claims.addPendingName(copies, state, head, name),
                   CatalogRefusal.class,
                   refusal ->
                       claims

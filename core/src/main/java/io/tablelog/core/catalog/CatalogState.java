@@ -3,6 +3,7 @@ package io.tablelog.core.catalog;
 import io.tablelog.core.format.CatalogObject;
 import io.tablelog.core.format.CatalogRecord;
 import io.tablelog.core.format.DirectoryEntry;
+import io.tablelog.core.format.RequestReceipt;
 import io.tablelog.core.format.ServerAddresses;
 import io.tablelog.core.format.ViewEntry;
 import io.tablelog.core.service.ServiceException;
@@ -10,6 +11,7 @@ import io.tablelog.core.service.TableNames;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,10 +24,13 @@ public final class CatalogState {
   /** The state of a warehouse without a catalog. */
   public static final CatalogState EMPTY = new CatalogState();
 
+  private static final int MAX_RECEIPT_COUNT = 4096;
+
   private final Set<String> namespaces = new TreeSet<>(Set.of(TableNames.DEFAULT_NAMESPACE));
   private final Map<String, DirectoryEntry> entries = new TreeMap<>();
   private final Map<String, DirectoryEntry> claimantsByName = new TreeMap<>();
   private final Map<String, ViewEntry> views = new TreeMap<>();
+  private final Map<Long, RequestReceipt> receipts = new LinkedHashMap<>();
   private ServerAddresses servers = ServerAddresses.getDefaultInstance();
   private long sequence;
   private long checksum;
@@ -104,6 +109,10 @@ public final class CatalogState {
     return List.copyOf(servers.getAddressesList());
   }
 
+  Optional<RequestReceipt> findReceipt(long requestId) {
+    return Optional.ofNullable(receipts.get(requestId));
+  }
+
   long getChecksum() {
     return checksum;
   }
@@ -114,6 +123,7 @@ public final class CatalogState {
     copy.entries.putAll(entries);
     copy.claimantsByName.putAll(claimantsByName);
     copy.views.putAll(views);
+    copy.receipts.putAll(receipts);
     copy.servers = servers;
     copy.setPosition(sequence, checksum);
     return copy;
@@ -132,6 +142,7 @@ public final class CatalogState {
       case REMOVE_DIRECTORY -> removeEntry(record.getRemoveDirectory());
       case PUT_VIEW -> views.put(record.getPutView().getName(), record.getPutView());
       case REMOVE_VIEW -> views.remove(record.getRemoveView());
+      case ADD_RECEIPT -> addReceipt(record.getAddReceipt());
       case SET_SERVERS -> servers = record.getSetServers();
       case KIND_NOT_SET ->
           throw new ServiceException(
@@ -147,8 +158,16 @@ public final class CatalogState {
     namespaces.forEach(namespace -> checkpoint.addRecordsBuilder().setAddNamespace(namespace));
     entries.values().forEach(entry -> checkpoint.addRecordsBuilder().setPutDirectory(entry));
     views.values().forEach(view -> checkpoint.addRecordsBuilder().setPutView(view));
+    receipts.values().forEach(receipt -> checkpoint.addRecordsBuilder().setAddReceipt(receipt));
     checkpoint.addRecordsBuilder().setSetServers(servers);
     return checkpoint.build();
+  }
+
+  private void addReceipt(RequestReceipt receipt) {
+    receipts.put(receipt.getRequestId(), receipt);
+    if (receipts.size() > MAX_RECEIPT_COUNT) {
+      receipts.remove(receipts.keySet().iterator().next());
+    }
   }
 
   private void putEntry(DirectoryEntry entry) {

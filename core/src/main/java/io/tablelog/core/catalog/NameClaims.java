@@ -56,8 +56,9 @@ record NameClaims(CatalogLog log, TableService engines) {
    * part of an attempt that read {@code head} after {@code state}.
    */
   CompletableFuture<CatalogState> addPendingName(
-      CatalogState state, DirectoryHead head, String name) {
+      CatalogRequest request, CatalogState state, DirectoryHead head, String name) {
     return claimName(
+        request,
         state,
         name,
         Optional.of(head.directory()),
@@ -76,6 +77,7 @@ record NameClaims(CatalogLog log, TableService engines) {
    * claims {@code name}. Is part of an attempt.
    */
   CompletableFuture<CatalogState> claimName(
+      CatalogRequest request,
       CatalogState state,
       String name,
       Optional<String> owner,
@@ -84,15 +86,13 @@ record NameClaims(CatalogLog log, TableService engines) {
     if (claimant.isPresent() && !claimant.equals(owner)) {
       return revokeClaim(state, claimant.get(), name);
     }
-    return log.updateState(
+    return request.updateState(
         current -> {
           requireCurrent(current.findClaimant(name).equals(claimant));
           String namespace = TableNames.getNamespace(name);
-          checkArgument(
-              current.hasNamespace(namespace),
-              "Namespace %s does not exist; run `tablelog create-namespace %s`",
-              namespace,
-              namespace);
+          if (!current.hasNamespace(namespace)) {
+            throw new CatalogRequest.MissingNamespaceException(namespace);
+          }
           if (current.findView(name).isPresent()) {
             throw CatalogRefusal.refuseUsedName("View", name);
           }

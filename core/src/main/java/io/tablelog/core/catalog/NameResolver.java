@@ -68,7 +68,7 @@ public record NameResolver(
 
   /**
    * Yields the sorted names of the tables in {@code directories}. It opens only those that {@code
-   * state} lacks or has as pending.
+   * state} lacks, has as pending, or may wrongly have as dropped.
    *
    * @param isListedAfter decides whether a table that failed to open is listed, or throws
    */
@@ -79,7 +79,7 @@ public record NameResolver(
     for (String directory : directories) {
       Optional<DirectoryEntry> entry = state.findEntry(directory);
       if (entry
-          .map(known -> known.getPendingNamesCount() > 0)
+          .map(known -> known.getPendingNamesCount() > 0 || allowsUnrecordedCreate(known))
           .orElse(TableNames.isValid(directory) || !state.hasCatalog())) {
         undecidedDirectories.add(directory);
       } else {
@@ -95,6 +95,13 @@ public record NameResolver(
               opened.forEach(name -> name.ifPresent(names::add));
               return List.copyOf(names);
             });
+  }
+
+  /** Returns whether a process without access to the catalog can create a table here. */
+  private static boolean allowsUnrecordedCreate(DirectoryEntry entry) {
+    return !entry.getExists()
+        && !entry.getIsReleased()
+        && entry.getName().equals(TableNames.getInitialName(entry.getDirectory()));
   }
 
   private CompletableFuture<Optional<String>> findName(

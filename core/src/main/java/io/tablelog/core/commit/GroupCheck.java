@@ -122,6 +122,8 @@ final class GroupCheck {
           .map(MemberRefusal.newBuilder()::setRefusal)
           .orElseGet(() -> MemberRefusal.newBuilder().setDuplicateVersion(original.getVersion()));
     }
+    NamingRules.checkAuthorizedName(
+        member.getAuthorizedName(), pending.request.getTable(), state.getHeader());
     BatchIdRule.checkWriterId(member.getWriterId(), state.getHeader());
     Refusal refusal = checkLease(member);
     if (refusal != null) {

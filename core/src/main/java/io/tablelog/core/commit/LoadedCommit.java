@@ -121,7 +121,7 @@ record LoadedCommit(
     // These are conditions of the request, like its read predicates.
     for (GroupMember.Builder member :
         record.getEntryBuilder().clearPredecessor().getMembersBuilderList()) {
-      member.clearPredecessor().clearMayUseAnyLease();
+      member.clearPredecessor().clearMayUseAnyLease().clearAuthorizedName();
     }
     DataChange change =
         record

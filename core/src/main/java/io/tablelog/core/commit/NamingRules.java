@@ -10,6 +10,7 @@ import io.tablelog.core.format.TableHeaderOrBuilder;
 import io.tablelog.core.format.TableNaming;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.Refusal;
+import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.state.MigrationSources;
 import io.tablelog.core.state.TableVersion;
@@ -59,6 +60,19 @@ final class NamingRules {
             "A rename has changed the name of the table in directory %s, or has taken it",
             request.getTable())
         : null;
+  }
+
+  /** Throws if rights were checked for {@code authorizedName}, and the table has another name. */
+  static void checkAuthorizedName(
+      String authorizedName, String directory, TableHeaderOrBuilder header) {
+    if (!authorizedName.isEmpty()
+        && !authorizedName.equals(
+            TableNames.resolveNaming(directory, header.getNaming()).getName())) {
+      throw new ServiceException(
+          ServiceException.Code.PERMISSION_DENIED,
+          "Table %s was renamed after the caller's rights on it were checked"
+              .formatted(authorizedName));
+    }
   }
 
   /** Throws unless {@code request} brings back what {@code last} had before the drop. */

@@ -232,6 +232,8 @@ final class Round {
     try {
       FormatRules.checkCommit(pending.request, commit, transition.getHeader());
       BatchIdRule.checkEntry(commit.record().getEntry(), transition.getHeader());
+      NamingRules.checkAuthorizedName(
+          pending.request.getAuthorizedName(), pending.request.getTable(), transition.getHeader());
       LeaseAccess.checkAccess(pending.request, commit.record(), transition);
       Refusal refusal =
           RecordRules.checkRequest(pending.request, commit, transition, state.getSequence());

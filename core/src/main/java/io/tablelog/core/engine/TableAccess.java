@@ -41,16 +41,39 @@ public record TableAccess(EnginePool pool) {
   }
 
   /**
-   * Yields {@code caller} {@linkplain Caller#bindDirectory bound} to {@code directory}, or fails
-   * unless it has {@code right} on that table. An allowed request to a loaded table needs no I/O.
+   * The result of a check of rights.
+   *
+   * @param caller {@linkplain Caller#bindDirectory bound} to the table's directory
+   * @param name the name that the table must have at a commit, or empty if the rights are the same
+   *     for all names
    */
-  public CompletableFuture<Caller> authorizeCaller(Caller caller, String directory, Right right) {
+  public record Authorization(Caller caller, String name) {}
+
+  /**
+   * Fails unless {@code caller} has {@code right} on the table in {@code directory}. An allowed
+   * request to a loaded table needs no I/O.
+   */
+  public CompletableFuture<Authorization> authorizeCaller(
+      Caller caller, String directory, Right right) {
     return findName(caller, directory, right)
         .thenApply(
             name -> {
               caller.checkRight(name, right);
-              return caller.bindDirectory(directory, name);
+              return createAuthorization(caller, directory, name);
             });
+  }
+
+  /** Reads the head, and yields whether a rename has outdated {@code authorization}. */
+  public CompletableFuture<Boolean> isOutdated(Authorization authorization, String directory) {
+    return authorization.name().isEmpty()
+        ? completedFuture(false)
+        : pool.getEngine(directory)
+            .confirmHead()
+            .thenApply(head -> !getName(directory, head).equals(authorization.name()));
+  }
+
+  private static Authorization createAuthorization(Caller caller, String directory, String name) {
+    return new Authorization(caller.bindDirectory(directory, name), hasOneRule(caller) ? "" : name);
   }
 
   /**
@@ -68,19 +91,39 @@ public record TableAccess(EnginePool pool) {
     return findName(caller, directory, request.getRequiredRight())
         .thenCompose(
             name -> {
+              Authorization authorization = createAuthorization(caller, directory, name);
               TableRequest<R> authorized =
-                  request.editCommit(caller.bindDirectory(directory, name)::authorizeRequest);
+                  request.editCommit(
+                      commit ->
+                          authorization.caller().authorizeRequest(commit).toBuilder()
+                              .setAuthorizedName(authorization.name())
+                              .build());
               Right right = authorized.getRequiredRight();
               caller.checkRight(name, right);
               CompletableFuture<R> response = service.sendRequest(authorized, context);
-              return right != Right.READ || hasOneRule(caller)
-                  ? response
-                  : response.thenApply(
-                      answer -> {
-                        // The read itself may have found a rename.
-                        caller.checkRight(findLoadedName(directory).orElse(name), right);
-                        return answer;
-                      });
+              if (hasOneRule(caller)) {
+                return response;
+              }
+              if (right == Right.READ) {
+                return response.thenApply(
+                    answer -> {
+                      // The read itself may have found a rename.
+                      caller.checkRight(findLoadedName(directory).orElse(name), right);
+                      return answer;
+                    });
+              }
+              return Futures.recoverFailure(
+                  response,
+                  ServiceException.class,
+                  failure ->
+                      failure.getCode() == ServiceException.Code.PERMISSION_DENIED
+                          ? isOutdated(authorization, directory)
+                              .thenCompose(
+                                  isRenamed ->
+                                      isRenamed
+                                          ? sendRequest(caller, service, request, context)
+                                          : response)
+                          : response);
             });
   }
 

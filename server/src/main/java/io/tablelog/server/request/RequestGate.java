@@ -3,6 +3,7 @@ package io.tablelog.server.request;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tablelog.core.admission.AdmissionControl;
 import io.tablelog.core.engine.TableAccess;
+import io.tablelog.core.engine.TableAccess.Authorization;
 import io.tablelog.core.message.ChangesRequest;
 import io.tablelog.core.message.ChangesResponse;
 import io.tablelog.core.message.CommitRequest;
@@ -95,17 +96,20 @@ public final class RequestGate {
     return admission;
   }
 
-  /**
-   * Yields {@code caller} {@linkplain Caller#bindDirectory bound} to {@code directory}, or fails
-   * with a {@link ServiceException} unless it may send a request now.
-   */
-  public CompletableFuture<Caller> authorizeCaller(Caller caller, String directory, Right right) {
+  /** Fails with a {@link ServiceException} unless {@code caller} may send a request now. */
+  public CompletableFuture<Authorization> authorizeCaller(
+      Caller caller, String directory, Right right) {
     return Futures.callOperation(
         () -> {
           checkDirectory(directory);
           checkRate(caller);
           return access.authorizeCaller(caller, directory, right);
         });
+  }
+
+  /** See {@link TableAccess#isOutdated}. */
+  public CompletableFuture<Boolean> isOutdated(Authorization authorization, String directory) {
+    return access.isOutdated(authorization, directory);
   }
 
   /** Like {@link #authorizeCaller} without I/O, so it may miss a rename. */

@@ -3,6 +3,7 @@ package io.tablelog.server.sequencing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.tablelog.core.engine.TableAccess.Authorization;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.Caller;
@@ -53,8 +54,7 @@ public final class BatchForwarder {
   /** The future fails with a {@link ServiceException} only if no sequencer has taken the batch. */
   public CompletableFuture<BatchResponse> submitBatch(Caller caller, BatchRequest request) {
     long startNanos = scheduler.getNanoTime();
-    return gate.authorizeCaller(caller, request.getTable(), Right.WRITE)
-        .thenCompose(bound -> routeBatch(authorizeBatch(bound, request)))
+    return forwardBatch(caller, request)
         .whenComplete(
             (response, failure) -> {
               if (failure != null) {
@@ -69,7 +69,25 @@ public final class BatchForwarder {
             });
   }
 
-  private BatchRequest authorizeBatch(Caller caller, BatchRequest request) {
+  private CompletableFuture<BatchResponse> forwardBatch(Caller caller, BatchRequest request) {
+    return gate.authorizeCaller(caller, request.getTable(), Right.WRITE)
+        .thenCompose(
+            authorization ->
+                routeBatch(authorizeBatch(authorization, request))
+                    .thenCompose(
+                        response ->
+                            response.hasDenied()
+                                ? gate.isOutdated(authorization, request.getTable())
+                                    .thenCompose(
+                                        isRenamed ->
+                                            isRenamed
+                                                ? forwardBatch(caller, request)
+                                                : completedFuture(response))
+                                : completedFuture(response)));
+  }
+
+  private BatchRequest authorizeBatch(Authorization authorization, BatchRequest request) {
+    Caller caller = authorization.caller();
 
     if (Long.compareUnsigned(request.getValueByteCount(), Wire.MAX_BATCH_VALUE_BYTE_COUNT) > 0) {
       throw new ServiceException(
@@ -81,6 +99,7 @@ public final class BatchForwarder {
     authorized
         .getMemberBuilder()
         .setPrincipal(caller.principal())
+        .setAuthorizedName(authorization.name())
         .setMayUseAnyLease(caller.hasRight(request.getTable(), Right.ADMIN));
     return authorized.build();
   }

@@ -13,10 +13,15 @@ import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.message.Refusal;
 import io.tablelog.core.part.PartCache;
 import io.tablelog.core.routing.ServerRouter;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.service.RequestContext;
+import io.tablelog.core.service.TableRequest;
 import io.tablelog.core.service.TableService;
 import io.tablelog.core.verify.Verification;
 import io.tablelog.storage.ObjectStore;
@@ -38,6 +43,10 @@ final class CatalogSimulation {
   final EventLoop loop;
   final SimulatedStorage storage;
   final NameModel model;
+
+  /** The commit requests that the clients have sent, in order. */
+  final List<CommitRequest> requests = new ArrayList<>();
+
   private int runningActorCount;
 
   CatalogSimulation(long seed) {
@@ -53,7 +62,19 @@ final class CatalogSimulation {
         new EnginePool(
             store, node, EngineSettings.createDefault().withCheckpointInterval(8, Long.MAX_VALUE));
     TableService service =
-        new CatalogService(engines, engines.getCatalogLog(), RenameRule.ALLOW_ALL);
+        new TableService() {
+          @Override
+          public <R> CompletableFuture<R> sendRequest(
+              TableRequest<R> request, RequestContext context) {
+            CompletableFuture<R> response = createService(engines).sendRequest(request, context);
+            if (request.message() instanceof CommitRequest commit) {
+              requests.add(commit);
+              var unused =
+                  response.thenAccept(answer -> recordAnswer(commit, (CommitResponse) answer));
+            }
+            return response;
+          }
+        };
     AsyncCatalog catalog =
         SimulatedCatalogs.createCatalog(
             node,
@@ -63,6 +84,32 @@ final class CatalogSimulation {
             Duration.ofMinutes(10),
             new PartCache(1 << 20));
     return new Client(node, engines, catalog, new ArrayList<>());
+  }
+
+  /** While actors run, later repeats a request for a used name, as a paused server would. */
+  private void recordAnswer(CommitRequest request, CommitResponse response) {
+    if (response.getRefusal().getReason() == Refusal.Reason.TABLE_EXISTS
+        && request.getRecord().hasEntry()
+        && runningActorCount > 0) {
+      model.refusalsByRequestId.put(
+          request.getRecord().getEntry().getRequestId(), response.getRefusal());
+      loop.scheduleTask(
+          loop.drawDuration(Duration.ofSeconds(10)),
+          () -> {
+            var unused = sendCopy(request);
+          });
+    }
+  }
+
+  private static TableService createService(EnginePool engines) {
+    return new CatalogService(engines, engines.getCatalogLog(), RenameRule.ALLOW_ALL);
+  }
+
+  /** Passes {@code request} to a new process, and discards the answer. */
+  CompletableFuture<Boolean> sendCopy(CommitRequest request) {
+    return createService(startProcess().engines())
+        .submitCommit(request)
+        .handle((response, failure) -> true);
   }
 
   void runActors() {
@@ -149,7 +196,7 @@ final class CatalogSimulation {
           catalog.renameTable(
               drawName(/* prefersUsed= */ true), drawName(/* prefersUsed= */ false));
       case 8, 9, 10 -> catalog.dropTable(name);
-      case 11, 12 -> catalog.undropTable(name);
+      case 11, 12 -> catalog.undropTable(drawName(/* prefersUsed= */ false));
       case 13 -> loadTable(process, name).thenAccept(process.handles()::add);
       case 14 -> listTables(process);
       case 15, 16, 17 ->

@@ -8,6 +8,7 @@ import io.tablelog.core.catalog.CatalogState;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.log.LogFile;
+import io.tablelog.core.message.Refusal;
 import io.tablelog.core.service.TableNames;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,7 @@ final class NameModel {
   final List<Map<String, String>> history = new ArrayList<>(List.of(Map.of()));
 
   final Multiset<String> operationCounts = HashMultiset.create();
+  final Map<Long, Refusal> refusalsByRequestId = new TreeMap<>();
 
   private final EventLoop loop;
   private final SimulatedStorage storage;
@@ -81,6 +83,12 @@ final class NameModel {
   private void applyEntry(String directory, Entry entry) {
     TableModel table = tablesByDirectory.computeIfAbsent(directory, unused -> new TableModel());
     operationCounts.add(entry.getOperation());
+    Refusal refusal = refusalsByRequestId.get(entry.getRequestId());
+    loop.checkInvariant(
+        refusal == null,
+        "a refused request has landed",
+        entry.getOperation(),
+        String.valueOf(refusal));
     if (entry.hasNaming()) {
       table.name = entry.getNaming().getName();
     } else if (table.name == null) {
