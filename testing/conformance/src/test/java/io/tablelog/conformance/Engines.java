@@ -41,6 +41,7 @@ final class Engines implements AutoCloseable {
   final CommandLine commandLine = new CommandLine(warehouse);
   final SparkConnector spark = SparkConnector.startSpark(warehouse);
   final IcebergReader iceberg = new IcebergReader(new RESTCatalog());
+  final IcebergReader icebergFormat3 = new IcebergReader(new RESTCatalog());
   final List<TableWriter> writers =
       List.of(javaApi, commandLine, spark, new FlinkConnector(warehouse));
   private final TableServer server;
@@ -63,6 +64,10 @@ final class Engines implements AutoCloseable {
             ServerSettings.builder(warehouse.toString()).setWarmsUp(false).build());
     iceberg.catalog().setConf(new org.apache.hadoop.conf.Configuration());
     iceberg.catalog().initialize("tablelog", Map.of("uri", server.getHttpUri() + "/iceberg"));
+    icebergFormat3.catalog().setConf(new org.apache.hadoop.conf.Configuration());
+    icebergFormat3
+        .catalog()
+        .initialize("tablelog-v3", Map.of("uri", server.getHttpUri() + "/iceberg-v3"));
   }
 
   static List<Field> getColumns(Table table) {
@@ -121,6 +126,7 @@ final class Engines implements AutoCloseable {
   @Override
   public void close() throws IOException {
     iceberg.catalog().close();
+    icebergFormat3.catalog().close();
     server.close();
     spark.session().stop();
     dataEngine.close();
