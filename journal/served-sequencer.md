@@ -62,3 +62,8 @@ Combining could start at some rate by itself. But a group is a reader feature, s
 and where it halves the redone upserts. Other tables need `combine-appends=true`.
 
 The engine benchmark at 300 appends a second did not fit these cores. Both runs were invalid, at load averages up to 94, and the combined one was slower: a p50 of 41 s against 15 s. That is unexplained, and needs a run on idle cores.
+
+## Batches that time out
+
+A stalled sequencer kept a timed-out batch, and committed it after its writer's next batch had gone to another sequencer, so the older values won. The client now closes the batch's lease before it sends the writer's next batch.
+Closing it at the timeout was rejected: the log may be unreachable then too, and the usual next step is a retry of the same batch, which needs no closure.

@@ -92,13 +92,25 @@ final class SequencedCall {
         .thenCompose(
             lease ->
                 translateFailure(attachContent(lease), Failures::translatePreparationFailure)
-                    .thenCompose(unused -> sendToServer(0, 0))
+                    .thenCompose(unused -> sendCopies(lease))
                     .thenCompose(response -> resolveResponse(response, lease))
                     .whenComplete(
                         (result, failure) -> {
                           deleteUploadedContent();
                           var unused = lease.removeUser();
                         }));
+  }
+
+  private CompletableFuture<BatchResponse> sendCopies(HeldLease lease) {
+    return sendToServer(0, 0)
+        .whenComplete(
+            (response, failure) -> {
+              if (failure != null && mayHaveCopy && !isAppend()) {
+                route.getUndecidedBatches().addCopy(member.getBatch(), lease);
+              } else if (failure == null && response.hasResult()) {
+                route.getUndecidedBatches().recordCommit(member.getBatch());
+              }
+            });
   }
 
   private CompletableFuture<?> attachContent(HeldLease lease) {
@@ -257,12 +269,8 @@ final class SequencedCall {
 
   /** Prevents every copy from committing, and yields the batch's commit, if it has one. */
   private CompletableFuture<Optional<Committed>> fenceCopies(HeldLease lease) {
-    lease.retireLease();
     return translateFailure(
-        session
-            .getLeaseTarget()
-            .closeLease(lease.getId())
-            .thenRun(lease::recordClosure)
+        UndecidedBatches.closeLease(lease, session.getLeaseTarget())
             .thenCompose(
                 unused ->
                     new BatchHistory(session)

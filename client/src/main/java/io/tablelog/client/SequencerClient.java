@@ -61,6 +61,29 @@ public final class SequencerClient {
     return createCall(table, kind, member, content, valueByteCount).startCall();
   }
 
+  /**
+   * Completes when no timed-out change batch of the writer of {@code batch} can commit any more,
+   * other than {@code batch} itself.
+   */
+  public static CompletableFuture<?> fenceEarlierBatches(Table table, BatchId batch) {
+    TableSession session = table.getAsync().getSession();
+    SequencerRoute route =
+        table
+            .getCatalog()
+            .getSequencers()
+            .routes
+            .get(new TableKey(session.getDirectory(), session.getIncarnation()));
+    return route == null
+        ? CompletableFuture.completedFuture(null)
+        : route
+            .getUndecidedBatches()
+            .fenceOtherBatches(batch, session.getLeaseTarget())
+            .exceptionally(
+                failure -> {
+                  throw Failures.translatePreparationFailure(failure);
+                });
+  }
+
   /** Runs {@code commit} when the earlier calls for the writer of {@code batch} have outcomes. */
   public static <T> CompletableFuture<T> runInWriterOrder(
       Table table, BatchId batch, Supplier<CompletableFuture<T>> commit) {

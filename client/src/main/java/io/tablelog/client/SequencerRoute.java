@@ -21,6 +21,7 @@ final class SequencerRoute {
   private final Scheduler scheduler;
   private final Map<String, CompletableFuture<Void>> lastCallsByWriterId =
       new ConcurrentHashMap<>();
+  private final UndecidedBatches undecidedBatches = new UndecidedBatches();
   private volatile int workingRank;
   private final Map<BatchRequest.Kind, Long> declineNanos = new ConcurrentHashMap<>();
   private volatile boolean isClosed;
@@ -40,6 +41,10 @@ final class SequencerRoute {
 
   RotatingLease getLease() {
     return lease;
+  }
+
+  UndecidedBatches getUndecidedBatches() {
+    return undecidedBatches;
   }
 
   /** Returns the rank of the server that decided the last batch, or 0 if it has failed since. */

@@ -2,9 +2,11 @@ package io.tablelog.sequencer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import io.tablelog.client.GroupedBatch;
 import io.tablelog.client.SequencerClient;
 import io.tablelog.client.Table;
+import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.protocol.BatchRequest;
 import io.tablelog.protocol.Wire;
@@ -38,6 +40,17 @@ final class ChangeBatchRouter {
 
   /** Yields empty if this process must commit the batch itself. */
   static CompletableFuture<Optional<JobResult>> submitToServers(
+      Table table, ChangeBatch changes, GroupedBatch member) {
+    // Only a batch that waits for a lease's closure is encoded outside the caller's thread.
+    CompletableFuture<?> fenced = SequencerClient.fenceEarlierBatches(table, member.getBatch());
+    return fenced.thenComposeAsync(
+        unused -> sendIfAccepted(table, changes, member),
+        fenced.isDone()
+            ? MoreExecutors.directExecutor()
+            : SystemScheduler.getInstance().getUrgentExecutor());
+  }
+
+  private static CompletableFuture<Optional<JobResult>> sendIfAccepted(
       Table table, ChangeBatch changes, GroupedBatch member) {
     if (changes.getChangeCount() > MAX_SERVED_CHANGE_COUNT
         || changes.getByteCount() > Wire.MAX_BATCH_VALUE_BYTE_COUNT
