@@ -71,6 +71,21 @@ class AccessPolicyTest {
   }
 
   @Test
+  void allowsADirectWriterToDropAndCreateItsTableWithoutTheCatalog() throws IOException {
+    CommandRunner administrator = createRunner("Server", "");
+    CommandRunner writer = createRunner("Direct writer", "recreated");
+    administrator.runText("create", "recreated", "--schema=id bigint");
+    administrator.runText("drop", "recreated");
+
+    writer.runText("create", "recreated", "--schema=id bigint");
+    writer.runText("drop", "recreated");
+    writer.runText("undrop", "recreated");
+
+    assertThat(writer.runText("tables").lines()).containsExactly("recreated");
+    assertThat(administrator.runText("tables").lines()).contains("other", "recreated");
+  }
+
+  @Test
   void allowsWriterWithoutAccessToTheLogToCommitOnlyThroughServers() throws IOException {
     CommandRunner administrator = createRunner("Server", "");
     administrator.runText("create", "served", "--schema=id bigint");

@@ -196,6 +196,36 @@ final class WarehouseCatalogTest extends ServerFixture {
   }
 
   @Test
+  void undropsATableWhoseFileListIsStaged() throws IOException {
+    int fileCount = 20_000;
+    Catalog catalog = openClient(startServer(configureServer()));
+    Table table = catalog.createTable(TABLE, DEFINITION);
+    try (Append append = table.beginAppend()) {
+      for (int index = 0; index < fileCount; index++) {
+        writeFile(table, append);
+      }
+      append.commitBatch(BatchId.of("loader", 0));
+    }
+    catalog.dropTable(TABLE);
+
+    catalog.undropTable(TABLE);
+    catalog.cleanupTable(
+        TABLE,
+        CleanupOptions.DEFAULT
+            .withRetention(Duration.ZERO)
+            .withFullSweep(true)
+            .withErasesNow(true));
+
+    assertThat(
+            openDirectClient(store)
+                .loadTable(TABLE)
+                .getSnapshot()
+                .scanFiles(Predicates.alwaysTrue()))
+        .hasSize(fileCount)
+        .allMatch(file -> store.headObject(TABLE + "/" + file.getPath()).join().isPresent());
+  }
+
+  @Test
   void forgetsAnExpiredTableWhoseNameWasTaken() throws IOException {
     Catalog catalog = openClient(startServer(configureServer()));
     catalog.createNamespace("sales");
