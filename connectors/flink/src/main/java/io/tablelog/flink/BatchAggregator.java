@@ -47,6 +47,8 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
   /** The empty state that records an {@link InputChaining}. */
   private final @Nullable String chainingStateName;
 
+  private final CutOverCheck cutOverCheck;
+
   private transient @Nullable TableClient client;
   private transient @Nullable BatchSequence batches;
   private transient @Nullable StateRecovery recovery;
@@ -60,7 +62,9 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
       String writerOperatorId,
       boolean hasPeriodicCheckpoints,
       @Nullable String defaultWriterId,
-      @Nullable String chainingStateName) {
+      @Nullable String chainingStateName,
+      CutOverCheck cutOverCheck) {
+    this.cutOverCheck = cutOverCheck;
     this.settings = settings;
     this.sinkId = sinkId;
     this.writerOperatorId = writerOperatorId;
@@ -82,6 +86,9 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
             .withWriterOperator(writerOperatorId);
     recovery = new StateRecovery(client.table(), settings, runId);
     SinkState previous = Iterables.getOnlyElement(getStoredState().get(), null);
+    if (previous == null) {
+      cutOverCheck.checkRestoredCheckpoint(client.table().getSnapshot());
+    }
     if (defaultWriterId != null && previous == null) {
       previous = recovery.startDefaultStream(defaultWriterId);
     }

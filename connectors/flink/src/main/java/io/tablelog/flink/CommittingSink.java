@@ -133,7 +133,8 @@ final class CommittingSink extends TablelogSink
                 computeWriterOperatorId(results),
                 hasPeriodicCheckpoints,
                 assignDefaultWriterId(results),
-                chainingStateName))
+                chainingStateName,
+                CutOverCheck.of(results.getExecutionEnvironment().getConfiguration())))
         .uid("tablelog-batch")
         .forceNonParallel()
         .global();

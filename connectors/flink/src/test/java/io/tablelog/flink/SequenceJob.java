@@ -97,6 +97,10 @@ final class SequenceJob {
     return startJob(sink, allSettings);
   }
 
+  String getJobId() {
+    return client.getJobID().toString();
+  }
+
   void emitIdsBelow(long limit) throws Exception {
     progress.idLimit = limit;
     waitUntil(() -> progress.nextId == limit);

@@ -1,0 +1,108 @@
+package io.tablelog.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.MigrationStep;
+import io.tablelog.core.format.MigrationSource;
+import io.tablelog.core.format.StreamPosition;
+import java.io.DataInputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.apache.flink.runtime.checkpoint.Checkpoints;
+import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A job that had another sink resumes with this one, on an adopted table. */
+@Tag("slow")
+class CutOverTest extends FlinkFixture {
+  private SequenceJob formerJob;
+
+  @BeforeEach
+  void startFormerJob() throws Exception {
+    formerJob =
+        SequenceJob.startJob(
+            rows -> rows.sinkTo(new DiscardingSink<>()).uid("former"),
+            SequenceJob.HOURLY_CHECKPOINTS);
+  }
+
+  @Test
+  void resumesOnlyFromLastCommittedCheckpoint() throws Exception {
+    String earlier = takeSavepointAt(10);
+    String committed = takeSavepointAt(20);
+    String later = takeSavepointAt(30);
+    formerJob.cancelJob();
+    adoptSource(formerJob.getJobId(), readCheckpointId(committed));
+
+    for (String savepoint : List.of(earlier, later)) {
+      assertThatThrownBy(() -> finishJob(savepoint, Map.of()))
+          .hasStackTraceContaining("adopted table is {iceberg-flink-" + formerJob.getJobId());
+    }
+    finishJob(committed, Map.of());
+    assertThatThrownBy(() -> finishJob(committed, Map.of()))
+        .hasStackTraceContaining("has newer batches");
+    assertIdsFrom(20);
+  }
+
+  @Test
+  void requiresDeclarationIfOnlyAnotherJobHasCheckpointId() throws Exception {
+    String savepoint = takeSavepointAt(10);
+    formerJob.cancelJob();
+    long checkpointId = readCheckpointId(savepoint);
+    adoptSource("0123456789abcdef".repeat(2), checkpointId);
+
+    assertThatThrownBy(() -> finishJob(savepoint, Map.of()))
+        .hasStackTraceContaining("tablelog.verified-checkpoint-id=" + checkpointId);
+    finishJob(savepoint, Map.of("tablelog.verified-checkpoint-id", "" + checkpointId));
+    assertIdsFrom(10);
+  }
+
+  private String takeSavepointAt(long nextId) throws Exception {
+    formerJob.emitIdsBelow(nextId);
+    return formerJob.takeSavepoint(directory);
+  }
+
+  private static long readCheckpointId(String savepoint) throws Exception {
+    Path path = Path.of(URI.create(savepoint)).resolve("_metadata");
+    try (var input = new DataInputStream(Files.newInputStream(path))) {
+      return Checkpoints.loadCheckpointMetadata(
+              input, CutOverTest.class.getClassLoader(), savepoint)
+          .getCheckpointId();
+    }
+  }
+
+  private void adoptSource(String jobId, long checkpointId) {
+    MigrationSource source =
+        MigrationSource.newBuilder()
+            .setRoot(directory.resolve("source").toString())
+            .setPhase(MigrationSource.Phase.ADOPTED)
+            .addStreamPositions(
+                StreamPosition.newBuilder()
+                    .setWriterId("iceberg-flink-" + jobId + "/operator")
+                    .setBatchNumber(checkpointId))
+            .build();
+    try (MigrationStep step =
+        MigrationStep.beginCreation(catalog, "t", SequenceJobFixture.DEFINITION)) {
+      step.commitFiles(source, List.of(), List.of());
+    }
+  }
+
+  private void finishJob(String savepoint, Map<String, String> declarations) throws Exception {
+    Map<String, String> settings = new HashMap<>(SequenceJob.FREQUENT_CHECKPOINTS);
+    settings.putAll(declarations);
+    SequenceJob.resumeJob(createSink().setWriterId("new"), settings, savepoint).finishJob();
+  }
+
+  private void assertIdsFrom(long firstId) throws Exception {
+    assertThat(queryTable("t", "id"))
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.range(firstId, SequenceJob.ROW_COUNT).mapToObj(Long::toString).toList());
+  }
+}
