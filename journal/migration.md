@@ -18,6 +18,9 @@ The rejected options were reasoned about, not built.
 | Iceberg's changes | The difference of two manifest lists | The snapshots in between, which a rollback leaves behind |
 | Stream positions | A sorted list in the header | A batch record for each: it would not cover the lower numbers |
 | What cleanup deletes | Files that a commit removes after the adoption | Everything unlisted under the root, as `VACUUM` does: a root can hold other data. See `bug-migration-source-files-outlive-erasure.md`. |
+| Which files are inspected | All, unless `--inspect-sample` is given | A sample by default, which was built first: an unsampled Iceberg file without field ids was accepted, and read as nulls |
+| A Flink job that replaces its sink | It must restore the last checkpoint that the source has from it, or declare its checkpoint. `CutOverTest` uses a stand-in for the former sink. | Committing the former sink's pending files: their state is private to each sink and version |
+| A file without a column that only a later specification partitions by | Refused | Giving that column pyiceberg's zero default too: files from before the column existed would read 0 instead of null |
 | Spark procedures | None | Relocating Delta Kernel, Iceberg and Avro into the connector's jar |
 
 Reading the erasure code showed two races, because redaction erases the paths of foreign files. A pass could redact a removal before any pass had deleted its file, so the horizon now stops at what the pass has swept.
@@ -26,7 +29,7 @@ The deterministic simulation does not generate migrations. `CatchUpTest` compare
 
 ## Measurements
 
-`MigrationBenchmark`, once for each format: 5 million files in 16,000 partitions, with statistics for 10 columns; a local disk; direct mode; 8 cores of a host at load 33 to 59; a heap of 2 GB.
+`MigrationBenchmark` with `-DinspectsSample=true`, once for each format: 5 million files in 16,000 partitions, with statistics for 10 columns; a local disk; direct mode; 8 cores of a host at load 33 to 59; a heap of 2 GB.
 Each later change was one batch of 16 files from each of 300 streams. The data files were hard links. Nothing was measured at S3's latency.
 
 | | Delta | Iceberg |

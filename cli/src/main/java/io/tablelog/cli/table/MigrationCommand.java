@@ -23,9 +23,10 @@ abstract class MigrationCommand extends CatalogCommand {
   private Map<String, String> catalogProperties = new HashMap<>();
 
   @Option(
-      names = "--inspect-all",
-      description = "Check every new data file, not only a sample. This reads much of their data.")
-  private boolean inspectsAllFiles;
+      names = "--inspect-sample",
+      description =
+          "Check only 256 new data files. This declares that the others follow the rules for foreign files.")
+  private boolean inspectsSample;
 
   abstract MigrationResult runMigration(Catalog catalog, String name, MigrationOptions options);
 
@@ -42,7 +43,7 @@ abstract class MigrationCommand extends CatalogCommand {
               new MigrationOptions()
                   .setEnvironment(getOptions().getEnvironment())
                   .setCatalogProperties(catalogProperties)
-                  .setInspectsAllFiles(inspectsAllFiles)
+                  .setInspectsSample(inspectsSample)
                   .setProgressListener(
                       (phase, completedCount, totalCount) ->
                           progress.setStatus(

@@ -120,7 +120,7 @@ final class CatchUp {
    */
   MigrationResult commitChanges(boolean verifiesFiles, Runnable beforeCommit) {
     try (FileSpool spool = new FileSpool()) {
-      FileChecks checks = new FileChecks(storage, source.getDefinition(), options.inspectsAllFiles);
+      FileChecks checks = new FileChecks(storage, source.getDefinition(), !options.inspectsSample);
       List<DataFile> removed =
           new FileDifference(source, head, options.listener)
               .compareFiles(

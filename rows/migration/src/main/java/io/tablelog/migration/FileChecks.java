@@ -100,6 +100,7 @@ final class FileChecks {
                   .anyMatch(column -> column.getFieldId().isPresent()),
           "no column has a field id, and the source has no name mapping");
       checkMembers(file, footer.getRoot(), definition.getSchema().getFields());
+      checkPartitionColumns(file, footer.getRoot());
       FileProfile profile =
           readsValues
               ? FileProfile.checkForeignFile(
@@ -114,6 +115,19 @@ final class FileChecks {
                       defect, "in %s, %s".formatted(file.getPath(), profile.describeDefects())));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("in file " + file.getPath() + ", " + e.getMessage(), e);
+    }
+  }
+
+  /** The Iceberg export lets pyiceberg fill in only the first specification's columns. */
+  private void checkPartitionColumns(DataFile file, ParquetField root) {
+    List<Field> initialColumns =
+        definition.getPartitioning().specs().get(0).listIdentityColumns(definition.getSchema());
+    for (Field column : file.getPartition().getSpec().listIdentityColumns(definition.getSchema())) {
+      checkArgument(
+          initialColumns.contains(column)
+              || root.findChild(column, definition, file.hasFieldIds()).isPresent(),
+          "partition column '%s' is missing, and the table's first partitioning lacks it. Rewrite the file in an Iceberg source; for Delta, drop the table and migrate again",
+          column.name());
     }
   }
 

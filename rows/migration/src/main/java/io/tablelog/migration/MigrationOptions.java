@@ -18,7 +18,7 @@ public final class MigrationOptions {
   Map<String, String> tableProperties = Map.of();
   Set<String> discardedFeatures = Set.of();
   @Nullable ZoneId timeZone;
-  boolean inspectsAllFiles;
+  boolean inspectsSample;
   boolean isForced;
   ProgressListener listener = ProgressListener.NONE;
 
@@ -77,13 +77,13 @@ public final class MigrationOptions {
   }
 
   /**
-   * Checks every new file instead of a sample, which finds a single file that an engine would
-   * misread. It is off because it transfers much of the table. Turn it on if the source's files
-   * come from several or unknown writers; see journal/migration.md.
+   * Checks only a sample of the new files, so that a run reads little more than metadata. It is off
+   * because an unchecked file may give wrong rows. Turn it on if all files are known to follow the
+   * rules for foreign files; see journal/migration.md.
    */
   @CanIgnoreReturnValue
-  public MigrationOptions setInspectsAllFiles(boolean inspectsAllFiles) {
-    this.inspectsAllFiles = inspectsAllFiles;
+  public MigrationOptions setInspectsSample(boolean inspectsSample) {
+    this.inspectsSample = inspectsSample;
     return this;
   }
 

@@ -9,7 +9,6 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.migration.TestSource.ModelFile;
-import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
@@ -178,11 +178,28 @@ class ConversionTest extends MigrationTestBase {
             append.appendFile(
                 source.describeFile(new ModelFile(path, 1, 0, 1, new RoaringBitmap()))));
     append.commit();
-    assertThatThrownBy(
-            () -> migrateSource(source, source.createOptions().setInspectsAllFiles(true)))
-        .hasMessageContaining("no name mapping");
-    KnownBugs.expectFailure(
-        "migration-misses-unsampled-file", () -> assertRefusal(source, "no name mapping"));
+    assertRefusal(source, "no name mapping");
+    assertThat(
+            migrateSource(source, source.createOptions().setInspectsSample(true)).addedFileCount())
+        .isEqualTo(257);
+  }
+
+  @Test
+  void refusesFileWithoutColumnOfLaterSpecification() throws IOException {
+    IcebergTestSource source = (IcebergTestSource) createSource("iceberg2");
+    source.table.updateSchema().addColumn("region", Types.IntegerType.get()).commit();
+    source.table.updateSpec().addField("region").commit();
+    ModelFile file = source.writeFile(1, 1);
+    source
+        .table
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(source.table.spec())
+                .copy(source.describeFile(file))
+                .withPartitionPath("part=1/region=0")
+                .build())
+        .commit();
+    assertRefusal(source, "partition column 'region' is missing");
   }
 
   @Test

@@ -246,7 +246,9 @@ final class MigrationBenchmark {
     boolean isDelta = format.equals("delta");
     String location = isDelta ? root.toString() : identifier.toString();
     MigrationOptions options =
-        new MigrationOptions().setCatalogProperties(isDelta ? Map.of() : catalogProperties);
+        new MigrationOptions()
+            .setInspectsSample(Boolean.getBoolean("inspectsSample"))
+            .setCatalogProperties(isDelta ? Map.of() : catalogProperties);
     Files.deleteIfExists(root.resolve("_tablelog_owner"));
     try (Catalog catalog =
         Catalog.openWarehouse(

@@ -91,8 +91,8 @@ public final class IcebergLayout {
   }
 
   /**
-   * Returns the ids of the columns that imported files, which have the first specification, may
-   * lack.
+   * Returns the ids of the columns whose values an imported file may have only in its partition.
+   * Import and migration allow that only for the first specification's columns.
    */
   public List<Integer> listImportedPartitionIds() {
     return Lists.transform(
@@ -167,7 +167,7 @@ public final class IcebergLayout {
     return store.getLocation(key);
   }
 
-  /** Returns the partition columns in which an imported one of {@code files} is null. */
+  /** Returns the partition columns in which an imported one of {@code files} may be null. */
   Set<Integer> listImportedNullIds(List<DataFile> files) {
     Set<Integer> nullIds = new TreeSet<>();
     List<Integer> fieldIds = listImportedPartitionIds();
@@ -175,12 +175,18 @@ public final class IcebergLayout {
       Partition partition = file.getPartition();
       for (int fieldId : fieldIds) {
         int index = partition.indexOf(fieldId);
-        if (index >= 0 && partition.getValue(index) == null && file.findUpload() == null) {
+        if (file.findUpload() == null
+            && (index < 0 ? !hasBound(file, fieldId) : partition.getValue(index) == null)) {
           nullIds.add(fieldId);
         }
       }
     }
     return nullIds;
+  }
+
+  private static boolean hasBound(DataFile file, int fieldId) {
+    return Iterables.any(
+        file.getStatistics(), column -> column.fieldId() == fieldId && column.lowerBound() != null);
   }
 
   /** Returns a converter for one thread. It reuses its builders, which are expensive to create. */

@@ -19,7 +19,7 @@ import org.apache.iceberg.util.JsonUtil;
 /** Encodes a page of the file index as the response to {@code scan}. */
 record PlanEncoder(
     ScanRequest scan,
-    ResidualFilters residuals,
+    List<ResidualFilters> residualsBySpecId,
     IcebergLayout layout,
     Function<io.tablelog.core.file.DataFile, DataFile> converter,
     boolean isFirstPage) {
@@ -33,7 +33,8 @@ record PlanEncoder(
   private static final int JSON_EXPANSION = 4;
 
   long estimateByteCount(ReadResponse page) {
-    long taskByteCount = (long) TYPICAL_TASK_BYTE_COUNT + residuals.importedFilter().length();
+    long taskByteCount =
+        (long) TYPICAL_TASK_BYTE_COUNT + residualsBySpecId.get(0).importedFilter().length();
     return taskByteCount * FileList.fromBytes(page.getFiles()).size()
         + (long) JSON_EXPANSION * page.getFiles().size();
   }
@@ -55,7 +56,13 @@ record PlanEncoder(
         io.tablelog.core.file.DataFile file = files.get(index++);
         if (ExportKeys.isExported(file)) {
           int deleteIndex = ExportKeys.hasDeleteFile(file) ? deleteCount++ : -1;
-          writeTask(json, converter.apply(file), deleteIndex, layout, residuals.getFilter(file));
+          var converted = converter.apply(file);
+          writeTask(
+              json,
+              converted,
+              deleteIndex,
+              layout,
+              residualsBySpecId.get(converted.specId()).getFilter(file));
         }
       }
       json.writeEndArray();

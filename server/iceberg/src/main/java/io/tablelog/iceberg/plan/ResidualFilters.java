@@ -3,7 +3,7 @@ package io.tablelog.iceberg.plan;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tablelog.core.file.DataFile;
-import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.expressions.Expression;
@@ -13,13 +13,14 @@ import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.JsonUtil;
 
 /**
- * The residual filters of a plan as JSON, both equivalent to its filter. Iceberg's reader wrongly
- * skips a row group whose bounds are in milliseconds or ignore NaN, or whose dictionary has only
- * the other zero. It skips none for a transformed column, so such terms get the identity transform.
+ * The residual filters of one partition specification as JSON, both equivalent to the plan's
+ * filter. Iceberg's reader wrongly skips a row group whose bounds are in milliseconds or ignore
+ * NaN, or whose dictionary has only the other zero. It skips none for a transformed column, so such
+ * terms get the identity transform.
  */
 record ResidualFilters(String nativeFilter, String importedFilter) {
   static ResidualFilters createFilters(
-      Expression filter, ScanColumns columns, List<Integer> partitionFieldIds) {
+      Expression filter, ScanColumns columns, Set<Integer> partitionFieldIds) {
     String json = ExpressionParser.toJson(filter);
     TermRewriter nativeTerms =
         new TermRewriter(
@@ -47,7 +48,7 @@ record ResidualFilters(String nativeFilter, String importedFilter) {
   /** Leaves partition columns unchanged, whose terms the reader evaluates once for each file. */
   private record TermRewriter(
       ScanColumns columns,
-      List<Integer> partitionFieldIds,
+      Set<Integer> partitionFieldIds,
       BiPredicate<Type, JsonNode> needsTransform) {
     String rewriteJson(String json) {
       JsonNode filter = JsonUtil.parse(json, node -> node);

@@ -188,7 +188,11 @@ public final class ScanPlanner {
         request.build(),
         new PlanEncoder(
             scan,
-            ResidualFilters.createFilters(filter, columns, layout.listImportedPartitionIds()),
+            layout.getSpecs().stream()
+                .map(
+                    spec ->
+                        ResidualFilters.createFilters(filter, columns, spec.identitySourceIds()))
+                .toList(),
             layout,
             converter.andThen(
                 file -> statisticsIds.map(ids -> retainStatistics(file, ids)).orElse(file)),

@@ -67,6 +67,16 @@ final class PartitionTransformTest {
   }
 
   @Test
+  void assumesNullsInImportedFileOfSpecificationWithoutColumn() {
+    IcebergLayout layout =
+        createLayout(
+            TableDefinition.parseText("a int, b int", "a")
+                .applyChanges(SchemaChange.setPartitioning("")));
+    DataFile file = DataFile.builder().setPath("/source/a.parquet").build();
+    assertThat(layout.listImportedNullIds(List.of(file))).containsExactly(1);
+  }
+
+  @Test
   void keepsIdsAcrossChanges() {
     IcebergLayout layout =
         createLayout(
