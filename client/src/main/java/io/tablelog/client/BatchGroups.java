@@ -58,6 +58,14 @@ public final class BatchGroups {
     return Blocking.awaitCommit(outcome);
   }
 
+  /** Reports an outage as an unknown outcome, because an earlier call may have sent the batch. */
+  public static <T> CompletableFuture<T> translateOutage(Throwable failure) {
+    return CompletableFuture.failedFuture(
+        Failures.translateFailure(failure) instanceof TableUnavailableException outage
+            ? Failures.createUnknownOutcome(outage)
+            : failure);
+  }
+
   /** Like {@link AsyncTransaction#commitGroup}, but it needs no lease of its own. */
   public static CompletableFuture<Committed> commitAppend(
       Append append, List<GroupedBatch> members) {

@@ -97,6 +97,7 @@ public final class KeyedTable {
             environment,
             changes,
             previous == null ? member : member.withPredecessor(previous))
+        .exceptionallyCompose(BatchGroups::translateOutage)
         .thenApply(result -> new Committed(result.version(), result.duplicate(), result.undone()));
   }
 

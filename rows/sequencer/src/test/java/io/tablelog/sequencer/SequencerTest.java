@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.reflect.Reflection;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.CommitOutcomeUnknownException;
 import io.tablelog.client.Committed;
 import io.tablelog.client.GroupedBatch;
 import io.tablelog.client.Table;
@@ -28,6 +30,8 @@ import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.sequencer.index.IndexMemory;
 import io.tablelog.sequencer.index.KeyIndex;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.BitSet;
@@ -35,6 +39,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -239,6 +244,36 @@ final class SequencerTest {
     assertThat(readTags(2)).isEmpty();
     assertThat(readTags(9)).containsExactly("late");
     assertThat(table.getSnapshot().getRowCount()).isEqualTo(3);
+  }
+
+  @Test
+  void reportsUnknownOutcomeForRetryDuringOutage() {
+    createTable(null);
+    ChangeBatch changes = createBatch(List.of(addUpsert(1, "a")));
+    BatchId batch = createBatchId();
+    KeyedTable.of(table).commitBatch(changes, batch);
+    AtomicBoolean hasOutage = new AtomicBoolean();
+    ObjectStore failingStore =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                hasOutage.get() && method.getReturnType() == CompletableFuture.class
+                    ? CompletableFuture.failedFuture(
+                        new StorageException("outage", /* retryable= */ true))
+                    : method.invoke(store.getUnobservedStore(), arguments));
+
+    try (Catalog other =
+        Catalog.builder()
+            .setObjectStore(failingStore)
+            .setRequestTimeout(Duration.ofSeconds(3))
+            .build()) {
+      KeyedTable retrying = KeyedTable.of(other.loadTable("t"));
+      hasOutage.set(true);
+
+      assertThatThrownBy(() -> retrying.commitBatch(changes, batch))
+          .isInstanceOf(CommitOutcomeUnknownException.class);
+      hasOutage.set(false);
+    }
   }
 
   @Test
