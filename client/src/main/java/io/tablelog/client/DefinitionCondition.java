@@ -86,7 +86,27 @@ record DefinitionCondition(
             .setMessage(
                 "Version %d altered table %s. %s"
                     .formatted(version, request.getTable(), conflict.get()));
-    return completedFuture(CommitResponse.newBuilder().setRefusal(refusal).build());
+    return isBatchOfReplacedTable(request)
+        .thenCompose(
+            isCommitted ->
+                isCommitted
+                    ? sender.apply(request)
+                    : completedFuture(CommitResponse.newBuilder().setRefusal(refusal).build()));
+  }
+
+  /** The committer looks up the batch of a replacement also among those of the replaced table. */
+  private CompletableFuture<Boolean> isBatchOfReplacedTable(CommitRequest request) {
+    if (!request.hasCreation()) {
+      return completedFuture(false);
+    }
+    ReadRequest read =
+        ReadRequest.newBuilder()
+            .setTable(request.getTable())
+            .setBatch(
+                request.getRecord().getEntry().getBatch().toBuilder()
+                    .setIncarnation(getCheckedIncarnation(request)))
+            .build();
+    return session.getService().readSnapshot(read).thenApply(ReadResponse::hasBatch);
   }
 
   private KnownDefinition recordDefinition(

@@ -154,6 +154,22 @@ class DefinitionCheckTest extends InterceptedFixture {
   }
 
   @Test
+  void reportsTheReusedBatchOfAReplacementBeforeItsConflict() {
+    BatchId batch = BatchId.of("job", 7);
+    try (Append append = table.beginAppend()) {
+      append.commitBatch(batch);
+    }
+    try (TableCreation replacement = catalog.beginReplace("tags", DEFINITION)) {
+      replacement.recordRead(table.getSnapshot(), hasTag("a"));
+      addFiles(replacement, "a", 1);
+      other.alterTable(REPLACEMENT);
+
+      assertThatThrownBy(() -> replacement.commitBatch(batch))
+          .isInstanceOf(BatchReusedException.class);
+    }
+  }
+
+  @Test
   void refusesFilesOfAnUndeclaredSchemaOnceANameIsReused() {
     List<DataFile> files =
         TestFiles.createFiles(table.openLease(Duration.ofHours(1)).createFileAllocator(), "a", 1);

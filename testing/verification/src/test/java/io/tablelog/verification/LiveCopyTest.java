@@ -93,7 +93,7 @@ class LiveCopyTest extends ScenarioTest {
     writers.stopAppends();
     int acceptedCount = 0;
 
-    for (int start = 0; start + 20 < snapshots.size(); start += 8) {
+    for (int start = 0; start + 20 < snapshots.size(); start += 2) {
       Map<String, byte[]> objects = new HashMap<>(snapshots.get(start));
       objects.putAll(
           Maps.filterKeys(snapshots.get(start + 20), key -> key.startsWith("log/inbox/")));
