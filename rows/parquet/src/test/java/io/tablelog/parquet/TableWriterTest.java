@@ -8,7 +8,6 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import com.google.common.reflect.Reflection;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Value;
-import io.tablelog.parquet.format.ExactFileNames;
 import io.tablelog.parquet.write.TableWriter;
 import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.storage.ObjectStore;
@@ -126,19 +125,14 @@ class TableWriterTest {
   @ValueSource(ints = {0, FILE_COUNT - 1})
   void failsIfOneUploadFails(int failingIndex) {
     TableFixture table = new TableFixture("id int", "id");
-    assertThatThrownBy(
-            () ->
-                writeWithFailingPut(table, ExactFileNames.derivePath("file" + failingIndex), false))
+    assertThatThrownBy(() -> writeWithFailingPut(table, "file" + failingIndex, false))
         .hasMessage("Injected failure");
   }
 
   @Test
   void uploadsFromAFileAfterATransientFailure() {
     TableFixture table = new TableFixture("id int", "id");
-    assertThat(
-            table.readRows(
-                writeWithFailingPut(table, ExactFileNames.derivePath("file3"), true),
-                table.getColumns()))
+    assertThat(table.readRows(writeWithFailingPut(table, "file3", true), table.getColumns()))
         .hasSize(FILE_COUNT);
     assertThat(directory).isEmptyDirectory();
   }

@@ -4,21 +4,21 @@ import io.tablelog.core.file.DataFile;
 
 /**
  * Records in a file's name that its {@link FileProfile} is exact, so that no export reads the file.
- * Allocated names are hexadecimal, so no earlier release's file has the prefix.
+ * The mark follows the allocated name, by which the cleanup of every release recognizes the file.
  */
 public final class ExactFileNames {
-  private static final String PREFIX = "x";
+  private static final String MARK = ".x.";
 
   private ExactFileNames() {}
 
   /** Returns the path for an exact file, given an allocated path. */
   public static String derivePath(String path) {
-    return new StringBuilder(path).insert(path.lastIndexOf('/') + 1, PREFIX).toString();
+    int index = path.indexOf('.');
+    return index < 0 ? path : path.substring(0, index) + MARK + path.substring(index + 1);
   }
 
   /** Returns false if the profile of {@code file} is unknown. */
   public static boolean isExact(DataFile file) {
-    String path = file.getPhysicalPath();
-    return file.findUpload() != null && path.startsWith(PREFIX, path.lastIndexOf('/') + 1);
+    return file.findUpload() != null && file.getPhysicalPath().contains(MARK);
   }
 }
