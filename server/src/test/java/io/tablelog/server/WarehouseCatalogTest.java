@@ -185,7 +185,10 @@ final class WarehouseCatalogTest extends ServerFixture {
     catalog.createNamespace("sales");
     catalog.createTable("sales.a", DEFINITION);
     catalog.createTable("sales.b", DEFINITION);
-    catalog.createTable(TABLE, DEFINITION);
+    Table table = catalog.createTable(TABLE, DEFINITION);
+    long version = appendBatch(table, "loader", 0).version();
+    // Until the server tracks the table, only its daily check would find a direct commit.
+    waitUntil(() -> table.getSnapshot().getOldestRetainedVersion() == version);
     catalog.dropTable("sales.a");
     catalog.renameTable("sales.b", "sales.a");
 
