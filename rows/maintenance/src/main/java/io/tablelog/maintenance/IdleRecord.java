@@ -25,7 +25,8 @@ public record IdleRecord(long sequence, Instant dueTime) {
   static final IdleRecord CREATION = new IdleRecord(1, Instant.MAX);
 
   /**
-   * Yields {@link #CREATION} if the object is missing, malformed or too far ahead of {@code now}.
+   * Yields {@link #CREATION} if the object is missing, unreadable, malformed, too far ahead of
+   * {@code now}, or ahead of the log, as after the restore of a backup.
    */
   public static CompletableFuture<IdleRecord> readRecord(
       ObjectStore table, String key, Instant now) {
@@ -36,7 +37,15 @@ public record IdleRecord(long sequence, Instant dueTime) {
                 stored
                     .flatMap(object -> parseRecord(new String(object.bytes(), US_ASCII)))
                     .filter(record -> !record.dueTime().isAfter(now.plus(MAX_PERIOD)))
-                    .orElse(CREATION));
+                    .orElse(CREATION))
+        .thenCompose(
+            record ->
+                record.equals(CREATION)
+                    ? completedFuture(record)
+                    : table
+                        .headObject(LogFile.getKey(record.sequence()))
+                        .thenApply(object -> object.isPresent() ? record : CREATION))
+        .exceptionally(failure -> CREATION);
   }
 
   /** The future never fails, because the record only saves requests. */

@@ -27,6 +27,7 @@ class IdleTablesTest extends WarehouseTest {
   private final Queue<String> requests = new ConcurrentLinkedQueue<>();
   private volatile Duration clockOffset = Duration.ZERO;
   private volatile boolean failsListings;
+  private volatile boolean failsRecordReads;
 
   @Test
   void probesAnExaminedTableWithoutOpeningItAndFindsADirectWrite() throws Exception {
@@ -75,6 +76,19 @@ class IdleTablesTest extends WarehouseTest {
 
     waitUntil(() -> listFiles(0).size() == 1);
     assertExpectedRows();
+  }
+
+  /** A backup may have copied the record after the log, or its restore may have left the record. */
+  @Test
+  void examinesATableWhoseLogEndsBeforeItsRecord() throws Exception {
+    examinesATableWhoseRecordIsInvalid(
+        "1000 " + Instant.now().plus(Duration.ofDays(6)).toEpochMilli());
+  }
+
+  @Test
+  void examinesATableWhoseRecordCannotBeRead() throws Exception {
+    failsRecordReads = true;
+    examinesATableWhoseRecordIsInvalid("");
   }
 
   @Test
@@ -138,6 +152,11 @@ class IdleTablesTest extends WarehouseTest {
             ObjectStore.class,
             (proxy, method, arguments) -> {
               if (failsListings && method.getName().equals("listDirectories")) {
+                return CompletableFuture.failedFuture(new StorageException("HTTP 403", false));
+              }
+              if (failsRecordReads
+                  && method.getName().equals("getObject")
+                  && arguments[0].equals("t/maintenance_idle")) {
                 return CompletableFuture.failedFuture(new StorageException("HTTP 403", false));
               }
               if (arguments != null && method.getReturnType() == CompletableFuture.class) {

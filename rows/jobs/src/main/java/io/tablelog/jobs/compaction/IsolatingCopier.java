@@ -47,37 +47,58 @@ final class IsolatingCopier {
 
   /** Bisects the groups and then their files after a failure, to copy all but the bad files. */
   List<FileCopy> copyReadableFiles(Transaction transaction, List<FileGroup> groups) {
-    List<DataFile> firstFiles = groups.get(0).files();
+    CompactionOptions resolved = options.withDefaultsOf(transaction.getDefinition());
     try {
-      return copier.copyGroups(
-          table, transaction, groups, options.withDefaultsOf(transaction.getDefinition()));
+      return copier.copyGroups(table, transaction, groups, resolved);
     } catch (RuntimeException e) {
       if (Thread.currentThread().isInterrupted()
-          || suspectedPaths.size() == MAX_FAILURE_COUNT
+          || suspectedPaths.size() >= MAX_FAILURE_COUNT
           || !mayBeCausedByFile(e)) {
         throw e;
       }
-      if (groups.size() == 1
-          && (firstFiles.size() == 1 || suspectedPaths.size() >= MAX_ISOLATED_FILE_COUNT)) {
-        failures.add(e);
-        DataFile firstFile = firstFiles.get(0);
-        suspectedPaths.add(
-            firstFile
-                .findDeletionVector()
-                .map(DeletionVector::path)
-                .orElse(firstFile.getPhysicalPath()));
-        firstFiles.forEach(file -> unreadableFiles.addFile(file, table.getClock().instant()));
-        return List.of();
+      if (groups.size() > 1) {
+        return copyHalves(transaction, splitInHalves(groups));
       }
+      List<DataFile> files = groups.get(0).files();
+      if (files.size() > 1
+          && suspectedPaths.size() < MAX_ISOLATED_FILE_COUNT
+          && !isClusteringSort(files, resolved)) {
+        int failureCount = failures.size();
+        List<FileCopy> copies =
+            copyHalves(transaction, splitInHalves(files).map(half -> List.of(new FileGroup(half))));
+        // With neither progress nor an omitted file, the next step would plan the same group.
+        if (!copies.isEmpty() || failures.size() > failureCount) {
+          return copies;
+        }
+      }
+      omitFiles(files, e);
+      return List.of();
     }
-    Stream<List<FileGroup>> halves =
-        groups.size() > 1
-            ? splitInHalves(groups)
-            : splitInHalves(firstFiles).map(files -> List.of(new FileGroup(files)));
+  }
+
+  private List<FileCopy> copyHalves(Transaction transaction, Stream<List<FileGroup>> halves) {
     return halves
         .flatMap(half -> copyReadableFiles(transaction, half).stream())
         .filter(this::isUseful)
         .toList();
+  }
+
+  private void omitFiles(List<DataFile> files, RuntimeException failure) {
+    failures.add(failure);
+    DataFile firstFile = files.get(0);
+    suspectedPaths.add(
+        firstFile
+            .findDeletionVector()
+            .map(DeletionVector::path)
+            .orElse(firstFile.getPhysicalPath()));
+    files.forEach(file -> unreadableFiles.addFile(file, table.getClock().instant()));
+  }
+
+  /** The sorted halves of such a group would still overlap, and be planned again without end. */
+  private static boolean isClusteringSort(List<DataFile> files, CompactionOptions resolved) {
+    return resolved.scope() == CompactionScope.DUE
+        && !resolved.sortColumns().isEmpty()
+        && files.stream().allMatch(file -> file.getByteCount() > resolved.targetByteCount() / 2);
   }
 
   /** Without this check, each retry of a bad file would rewrite its intact neighbor again. */

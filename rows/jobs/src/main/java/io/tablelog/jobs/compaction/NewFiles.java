@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -19,9 +20,13 @@ record NewFiles(long planVersion, Predicate<DataFile> isEligible) {
   /** Adds each partition's new {@code liveFiles} to its first group, while that stays short. */
   List<FileGroup> extendGroups(
       List<FileGroup> groups, Collection<DataFile> liveFiles, LeaseClaims otherClaims) {
+    // An upgrade gives the planned files a later version too.
+    Set<DataFile> plannedFiles =
+        groups.stream().flatMap(group -> group.files().stream()).collect(Collectors.toSet());
     Map<Partition, List<DataFile>> filesByPartition =
         liveFiles.stream()
             .filter(file -> file.getAttributes().addedVersion().orElse(0) > planVersion)
+            .filter(file -> !plannedFiles.contains(file))
             .filter(file -> isEligible.test(file) && !otherClaims.isDeclared(file))
             .sorted(CompactionPlanner.WRITE_ORDER)
             .collect(Collectors.groupingBy(DataFile::getPartition));
