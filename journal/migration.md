@@ -56,3 +56,6 @@ The refusals by name were for a constraint, a generated column, collations, vari
 
 Three Spark streams were cut over by hand, each with its last micro-batch committed to the source but not to its checkpoint: Delta's sink with a new `writer-id`, Iceberg's sink without one, and `foreachBatch` with `txnAppId`. All had exact rows.
 The fence stopped Delta's `INSERT` and `VACUUM`, and Iceberg's `INSERT`.
+
+In one more run, two Spark streams wrote to a Delta table and two to an Iceberg table throughout `migrate` and `adopt`, through a server with default maintenance. One checkpoint of each format was rewound to before its last commit.
+Both tables had all 2,240 rows once, and the expected counts after a new primary key, an upsert, a compaction and a purge.

@@ -1,18 +1,22 @@
 package io.tablelog.core.cleanup;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.file.FileOwnership;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.log.LogFile;
+import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.state.TableVersion;
 import io.tablelog.storage.ObjectInfo;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -29,6 +33,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * the objects that no retained version uses.
  */
 final class RemovedFiles {
+  private static final int MAX_ATTEMPT_COUNT = 4;
+
   private record Removal(long version, long byteCount, boolean isVector) {}
 
   private final CleanupContext context;
@@ -36,6 +42,7 @@ final class RemovedFiles {
   private final Map<String, Removal> removalsByPath = new LinkedHashMap<>();
   private final RetainedVectors retainedVectors;
   private final List<Entry> unloadedEntries = new ArrayList<>();
+  private final Map<Long, LogFile> logFilesByDropVersion = new LinkedHashMap<>();
   private final List<Long> restoreSequences;
   private final CleanupSnapshot snapshot;
 
@@ -69,6 +76,12 @@ final class RemovedFiles {
       if (removed.getFileCount() > 0) {
         unloadedEntries.add(entry);
         fileCount += removed.getFileCount();
+      }
+      if (entry.hasDrop()
+          && snapshot.state().getHeader().getSourcesList().stream()
+              .anyMatch(FileOwnership::ownsRoot)) {
+        unloadedEntries.add(entry);
+        logFilesByDropVersion.put(version, file);
       }
       for (GroupMember member : entry.getMembersList()) {
         // The sweep of a closed lease deletes its inputs with one listing.
@@ -118,6 +131,9 @@ final class RemovedFiles {
 
   /** A file whose vector or lineage {@code entry} replaces stays live. */
   private CompletableFuture<Void> loadEntry(Entry entry) {
+    if (entry.hasDrop()) {
+      return loadDrop(entry.getVersion(), 1);
+    }
     DataChange change = entry.getData();
     Set<String> addedPaths = new HashSet<>();
     Set<DeletionVector.Part> keptParts = new HashSet<>();
@@ -135,6 +151,49 @@ final class RemovedFiles {
             context.visitFiles(
                 change.getRemoved(),
                 removed -> addFile(removed, entry.getVersion(), addedPaths, keptParts)));
+  }
+
+  /**
+   * A drop lists no file, and a full sweep finds only leased ones. An interrupted pass may have
+   * deleted the checkpoint before the drop, which the next attempt avoids.
+   */
+  private CompletableFuture<Void> loadDrop(long version, int attemptCount) {
+    LogFile file = requireNonNull(logFilesByDropVersion.get(version));
+    // Redaction follows the deletion of adopted files.
+    if (file.body().hasRedaction()) {
+      return completedFuture(null);
+    }
+    return Futures.recoverFailure(
+        context
+            .engine()
+            .runAtSequence(
+                file.getSequence() - 1, state -> addDroppedFiles(state.toVersion(), file, version)),
+        DamagedPartException.class,
+        damage ->
+            attemptCount < MAX_ATTEMPT_COUNT
+                ? loadDrop(version, attemptCount + 1)
+                : CompletableFuture.failedFuture(damage));
+  }
+
+  private CompletableFuture<Void> addDroppedFiles(
+      TableVersion before, LogFile file, long dropVersion) {
+    TableVersion last = before;
+    for (Entry entry : file.getEntries()) {
+      if (entry.getVersion() < dropVersion) {
+        last = last.applyEntry(entry, file.body().getTimestampMs());
+      }
+    }
+    return last.files()
+        .visitFiles(
+            StatisticsSelection.NONE,
+            dropped -> {
+              String path = dropped.getPhysicalPath();
+              if (FileOwnership.classifyPath(path, dropVersion, snapshot.state().getHeader())
+                  == FileOwnership.ADOPTED) {
+                removalsByPath.put(
+                    path, new Removal(dropVersion, dropped.getByteCount(), /* isVector= */ false));
+              }
+            });
   }
 
   private void addFile(

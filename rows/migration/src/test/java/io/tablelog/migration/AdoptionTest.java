@@ -241,17 +241,41 @@ class AdoptionTest extends MigrationTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void erasesAllFilesOfSource(boolean dropsTable) throws Exception {
+  void deletesFilesOfDroppedTableUnlessUndropped(boolean replacesTable) throws IOException {
+    IcebergTestSource source = (IcebergTestSource) createSource("iceberg2");
+    Path owned = source.appendFile(1).path();
+    ModelFile external = createSource("delta").writeFile(1, 2);
+    source.replaceFiles(List.of(external), List.of());
+    migrateSource(source);
+    adoptSource(source);
+    catalog.dropTable(NAME);
+    catalog.cleanupTable(NAME, CleanupOptions.DEFAULT);
+    catalog.undropTable(NAME);
+    catalog.cleanupTable(NAME, ERASURE);
+    assertThat(owned).exists();
+
+    if (replacesTable) {
+      try (TableCreation replacement =
+          catalog.beginReplace(NAME, TableDefinition.parseText("id int"))) {
+        replacement.commitWithoutBatchId();
+      }
+    } else {
+      catalog.dropTable(NAME);
+    }
+    catalog.cleanupTable(NAME, ERASURE.withDryRun(true));
+    assertThat(owned).exists();
+    catalog.cleanupTable(NAME, ERASURE);
+    assertThat(owned).doesNotExist();
+    assertThat(external.path()).exists();
+  }
+
+  @Test
+  void erasesAllFilesOfSource() throws Exception {
     TestSource source = createSource("delta");
     Path path = source.appendFile(1).path();
     migrateSource(source);
-    if (!dropsTable) {
-      source.replaceFiles(List.of(), source.files);
-    }
+    source.replaceFiles(List.of(), source.files);
     adoptSource(source);
-    if (dropsTable) {
-      catalog.dropTable(NAME);
-    }
     catalog.cleanupTable(NAME, ERASURE.withFullSweep(true));
     KnownBugs.expectFailure(
         "migration-source-files-outlive-erasure", () -> assertThat(path).doesNotExist());
