@@ -33,7 +33,7 @@ final class FileChecks {
   private static final long SAMPLE_BYTE_COUNT = 256 << 20;
 
   private static final Pattern TABLELOG_DATA_KEY =
-      Pattern.compile("/data/\\d+/\\d+/[0-9a-f]{16}([0-9a-f]{6})?\\.parquet");
+      Pattern.compile("/data/\\d+/\\d+/[0-9a-f]{16}([0-9a-f]{6})?\\.[^/]*parquet");
 
   private final SourceStorage storage;
   private final TableDefinition definition;
