@@ -12,6 +12,7 @@ A Spark stream could upsert only with a `MERGE` in `foreachBatch`. That scans th
 **Order.** Task and row order change with retries and shuffles, so they decide nothing. The sequence column and then `order-column` do. Only a tie for a key's last change is refused, since no other can affect the result.
 
 **Small and large batches.** Tasks do not know the batch's size. Each returns its rows if they fit its share of the limit, and otherwise uploads them under a lease. The query thus runs once, and a lost executor cannot change a nondeterministic input.
+The size includes omitted columns, because a change batch stores a null for each: two columns of a table with 200 more `BIGINT` columns take about 40 times their input size.
 
 | Option for large batches | Result |
 |---|---|

@@ -1,5 +1,6 @@
 package io.tablelog.spark;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.streaming.Trigger;
@@ -119,6 +121,21 @@ class UpsertTest extends SparkFixture {
     assertThat(getVersion("t")).isEqualTo(2);
     upsertRows(changes.formatted("*"), "shard-size-bytes", shardSize, "order-column", "o");
     assertRows("1,y,10", "2,z,20", "3,c,30");
+  }
+
+  @Test
+  void countsOmittedColumnsTowardsShardSize() throws Exception {
+    runSql(
+        IntStream.range(0, 100)
+            .mapToObj("c%s BIGINT"::formatted)
+            .collect(joining(", ", "ALTER TABLE t ADD COLUMNS (", ")")));
+
+    // The input has about 4 KB, and the omitted values take 80 KB in a change batch.
+    upsertRows("SELECT id, 1 n FROM range(100)", "shard-size-bytes", "20k");
+
+    assertThat(queryRows("SELECT count(*), count(tag), sum(n) FROM t"))
+        .containsExactly("100,3,100");
+    assertThat(queryRows("SELECT DISTINCT _file FROM t")).hasSizeBetween(4, 6);
   }
 
   @Test

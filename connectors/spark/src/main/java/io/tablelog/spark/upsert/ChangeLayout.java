@@ -2,6 +2,7 @@ package io.tablelog.spark.upsert;
 
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.spark.convert.SparkSchemas;
 import java.io.Serializable;
 import java.util.List;
@@ -32,6 +33,17 @@ public record ChangeLayout(
       types = types.add(column.name(), SparkSchemas.toSparkType(column.type()));
     }
     return types;
+  }
+
+  /** Returns the size of the nulls that a change batch stores for one row's omitted columns. */
+  public long computeOmittedByteCount() {
+    List<Field> omitted =
+        definition.getSchema().getFields().stream()
+            .filter(field -> !columns.contains(field))
+            .toList();
+    RowBatch nulls = new RowBatch(omitted);
+    nulls.appendRow(new Object[omitted.size()]);
+    return nulls.getByteCount();
   }
 
   /** Names the fields by ordinal, so that none needs quoting or occurs twice. */

@@ -103,7 +103,9 @@ final class UpsertCommit {
       List<ChangeChunk> chunks, @Nullable BatchId batch, @Nullable PreviousBatch previous) {
     Table table = target.table();
     long changeCount = chunks.stream().mapToLong(ChangeChunk::rowCount).sum();
-    long byteCount = chunks.stream().mapToLong(ChangeChunk::byteCount).sum();
+    long byteCount =
+        chunks.stream().mapToLong(ChangeChunk::byteCount).sum()
+            + changeCount * layout.computeOmittedByteCount();
     if (reads.isEmpty()
         && changeCount <= ShardedCommit.MAX_SERVED_CHANGE_COUNT
         && byteCount <= shardByteCount) {
