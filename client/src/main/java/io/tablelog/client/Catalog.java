@@ -329,7 +329,6 @@ public final class Catalog implements AutoCloseable {
     return catalog.getObjectStore();
   }
 
-  /** Releases all leases except durable ones, waits for a running checkpoint, and disconnects. */
   /** Returns the sorted addresses of the servers that have registered, stopped ones included. */
   public List<String> listServers() {
     return Blocking.awaitResult(
@@ -353,6 +352,7 @@ public final class Catalog implements AutoCloseable {
         .getServerAddresses();
   }
 
+  /** Releases all leases except durable ones, waits for a running checkpoint, and disconnects. */
   @Override
   public void close() {
     if (closed.compareAndSet(false, true)) {

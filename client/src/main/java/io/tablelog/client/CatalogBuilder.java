@@ -196,7 +196,12 @@ public final class CatalogBuilder {
     AsyncCatalog catalog = new AsyncCatalog(clientScheduler, store, router, settings);
     ServerDiscovery discovery =
         new ServerDiscovery(
-            catalog.getCatalogLog(), router, connectServer, clientScheduler, requestTimeout);
+            catalog.getCatalogLog(),
+            router,
+            connectServer,
+            clientScheduler,
+            requestTimeout,
+            security.token().isPresent());
     if (discoversServers && security.permitsListedServers()) {
       router.setDiscovery(discovery::prepareRequest);
     }

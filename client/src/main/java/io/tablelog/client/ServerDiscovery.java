@@ -8,8 +8,13 @@ import io.tablelog.core.routing.ServerConnection;
 import io.tablelog.core.routing.ServerRouter;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.RequestContext;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.service.TableRequest;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,6 +31,7 @@ import org.slf4j.LoggerFactory;
 final class ServerDiscovery {
   private static final Logger LOG = LoggerFactory.getLogger(ServerDiscovery.class);
   private static final Duration READ_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration PING_TIMEOUT = READ_INTERVAL.dividedBy(3);
   private static final Duration MIN_OUTAGE_READ_INTERVAL = Duration.ofSeconds(1);
   private static final Duration OUTAGE_CHECK_INTERVAL = Duration.ofMillis(250);
 
@@ -41,7 +47,12 @@ final class ServerDiscovery {
   private final Scheduler scheduler;
   private final Duration requestTimeout;
   private final Set<String> configuredAddresses;
+
+  /** Whether only listed servers can check the token, so that requests must not bypass them. */
+  private final boolean requiresListedServer;
+
   private final Set<String> pingedAddresses = ConcurrentHashMap.newKeySet();
+  private final Set<String> denyingAddresses = ConcurrentHashMap.newKeySet();
   private @Nullable CompletableFuture<Void> firstSearch;
   private long outageReadIntervalNanos = MIN_OUTAGE_READ_INTERVAL.toNanos();
   private long lastReadNanos;
@@ -55,13 +66,15 @@ final class ServerDiscovery {
       ServerRouter router,
       Function<String, ServerConnection> connectServer,
       Scheduler scheduler,
-      Duration requestTimeout) {
+      Duration requestTimeout,
+      boolean hasToken) {
     this.log = log;
     this.router = router;
     this.connectServer = connectServer;
     this.scheduler = scheduler;
     this.requestTimeout = requestTimeout;
     this.configuredAddresses = router.getAddresses();
+    this.requiresListedServer = hasToken && configuredAddresses.isEmpty();
   }
 
   /** Completes when a request may be routed. The future never fails. */
@@ -83,14 +96,15 @@ final class ServerDiscovery {
 
   private CompletableFuture<Void> findFirstServers() {
     CatalogState known = log.getKnownState();
-    return limitWait(
+    CompletableFuture<Void> search =
         (known.hasCatalog() ? completedFuture(known) : log.readState())
             .thenCompose(state -> applyAddresses(state.getServerAddresses()))
             .exceptionally(
                 failure -> {
                   logReadFailure(failure);
                   return null;
-                }));
+                });
+    return requiresListedServer ? search : limitWait(search);
   }
 
   private CompletableFuture<Void> limitWait(CompletableFuture<Void> search) {
@@ -167,13 +181,89 @@ final class ServerDiscovery {
         CompletableFuture.allOf(pings.toArray(CompletableFuture<?>[]::new)).thenRun(finishSearch);
     // Replacements come first, because a router without servers uses storage at once.
     return limitWait(finished)
+        .thenRun(() -> addRequiredServers(listed))
         .thenRun(
             () ->
                 current.stream()
                     .filter(
                         address ->
                             !listed.contains(address) && !configuredAddresses.contains(address))
-                    .forEach(router::removeServerIfUnreachable));
+                    .forEach(router::removeServerIfUnreachable))
+        .thenRun(
+            () -> denyingAddresses.forEach(address -> recheckServer(address, !listed.isEmpty())));
+  }
+
+  /**
+   * Removes a server that denies a ping, as one of another warehouse does. The last reachable
+   * server stays while any is listed, because a client with a revoked token would otherwise commit
+   * directly.
+   */
+  private void recheckServer(String address, boolean hasListedServers) {
+    denyingAddresses.remove(address);
+    Futures.observeOutcome(
+        Futures.callOperation(() -> connectServer.apply(address).pingServer(PING_TIMEOUT)),
+        uptime -> {},
+        failure -> {
+          if (isDenial(failure)) {
+            scheduler.execute(
+                hasListedServers
+                    ? () -> router.removeServerIfAnotherIsReachable(address)
+                    : () -> router.removeServer(address));
+          }
+        });
+  }
+
+  /** If no server has accepted the token, requests wait for one or report its denial. */
+  private void addRequiredServers(List<String> listed) {
+    if (requiresListedServer && Collections.disjoint(listed, router.getAddresses())) {
+      for (String address : listed) {
+        router.addServer(address, new ListedConnection(address, connectServer.apply(address)));
+      }
+      scheduleOutageCheck();
+    }
+  }
+
+  private static boolean isDenial(Throwable failure) {
+    return failure instanceof ServiceException known
+        && known.getCode() == ServiceException.Code.PERMISSION_DENIED;
+  }
+
+  private synchronized void recordDenial(String address) {
+    denyingAddresses.add(address);
+    readIfOlderThan(MIN_OUTAGE_READ_INTERVAL.toNanos());
+  }
+
+  /** Reports denials, since another server may have bound the address after the first ping. */
+  private final class ListedConnection implements ServerConnection {
+    private final String address;
+    private final ServerConnection connection;
+
+    ListedConnection(String address, ServerConnection connection) {
+      this.address = address;
+      this.connection = connection;
+    }
+
+    @Override
+    public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
+      return observeDenial(connection.sendRequest(request, context));
+    }
+
+    @Override
+    public CompletableFuture<Optional<Duration>> pingServer(Duration timeout) {
+      return observeDenial(connection.pingServer(timeout));
+    }
+
+    private <R> CompletableFuture<R> observeDenial(CompletableFuture<R> call) {
+      Futures.observeOutcome(
+          call,
+          response -> {},
+          failure -> {
+            if (isDenial(failure)) {
+              scheduler.execute(() -> recordDenial(address));
+            }
+          });
+      return call;
+    }
   }
 
   private CompletableFuture<Boolean> tryAddServer(String address) {
@@ -184,10 +274,10 @@ final class ServerDiscovery {
             () -> {
               ServerConnection connection = connectServer.apply(address);
               return connection
-                  .pingServer(READ_INTERVAL.dividedBy(3))
+                  .pingServer(PING_TIMEOUT)
                   .thenRunAsync(
                       () -> {
-                        router.addServer(address, connection);
+                        router.addServer(address, new ListedConnection(address, connection));
                         scheduleOutageCheck();
                       },
                       scheduler);

@@ -1,17 +1,23 @@
 package io.tablelog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.net.HostAndPort;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.CatalogBuilder;
+import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
 import io.tablelog.core.log.LogFile;
+import io.tablelog.core.routing.ServerRanking;
 import io.tablelog.server.access.TlsFiles;
 import io.tablelog.storage.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import okhttp3.tls.HeldCertificate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -45,6 +51,35 @@ class MembershipTest extends ServerFixture {
 
     waitUntil(() -> appendAndGetCommitter(table).equals(second.getAddress()));
     assertThat(table.getSnapshot().getRowCount()).isEqualTo(batchCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsUsingAnAddressThatAServerOfAnotherWarehouseHasBound(boolean startsReplacement)
+      throws Exception {
+    TableServer first = startListedServer(configureServer());
+    String address = first.getAddress();
+    Catalog client = closeLater(configureClient().build());
+    client.createTable(TABLE, DEFINITION);
+    first.close();
+    startServer(
+        ServerSettings.builder(directory.toString())
+            .setWarmsUp(false)
+            .setPort(HostAndPort.fromString(address).getPort()));
+    assertThat(isAppendDenied(client, TABLE)).isTrue();
+
+    String expectedCommitter = DIRECT;
+    if (startsReplacement) {
+      expectedCommitter = startListedServer(configureServer()).getAddress();
+    } else {
+      client.removeServers(List.of(address));
+    }
+    String name = findTableNameRankedFirstOn(address, expectedCommitter);
+    closeLater(configureClient(CatalogBuilder.NO_SERVERS).build()).createTable(name, DEFINITION);
+
+    waitUntil(() -> !isAppendDenied(client, name));
+    assertThat(appendAndGetCommitter(client.loadTable(name))).isEqualTo(expectedCommitter);
+    assertThat(directory.resolve(name)).doesNotExist();
   }
 
   @Test
@@ -97,11 +132,54 @@ class MembershipTest extends ServerFixture {
     // These servers accept any token, so a client that had sent one would use them.
     assertThat(appendAndGetCommitter(configureClient().setToken("secret"))).isEqualTo(DIRECT);
     assertThat(appendAndGetCommitter(trusting.setTls(false))).isEqualTo(DIRECT);
-    assertThat(appendAndGetCommitter(trusting.setTls(true))).isEqualTo(DIRECT);
+    assertThatThrownBy(
+            () ->
+                appendAndGetCommitter(
+                    trusting.setTls(true).setRequestTimeout(Duration.ofSeconds(2))))
+        .hasMessageContaining("request timeout");
 
     TableServer trusted = startListedServer(configureServer().setTls(tls));
-    Table table = closeLater(trusting.build()).loadTable(TABLE);
+    Table table =
+        closeLater(trusting.setRequestTimeout(Duration.ofSeconds(30)).build()).loadTable(TABLE);
     waitUntil(() -> appendAndGetCommitter(table).equals(trusted.getAddress()));
+  }
+
+  @Test
+  void refusesARevokedTokenInsteadOfCommittingDirectly() throws IOException {
+    TlsFiles tls = writeCertificate("trusted");
+    Table table =
+        closeLater(configureClient(CatalogBuilder.NO_SERVERS).build())
+            .createTable(TABLE, DEFINITION);
+    Path tokenFile =
+        Files.writeString(
+            directory.resolve("tokens.json"),
+            "[{\"principal\": \"job\", \"token_sha256\": \"%s\", \"rights\": {\"*\": \"admin\"}}]"
+                .formatted("0".repeat(64)));
+    TableServer unused = startListedServer(configureServer().setTls(tls).setTokenFile(tokenFile));
+    CatalogBuilder revoked =
+        configureClient().setToken("revoked").setTrustedCertificates(tls.certificateChain());
+
+    assertThatThrownBy(() -> appendAndGetCommitter(revoked))
+        .isInstanceOf(PermissionDeniedException.class);
+    assertThat(table.getSnapshot().getRowCount()).isZero();
+  }
+
+  private static String findTableNameRankedFirstOn(String address, String otherAddress) {
+    for (int index = 0; ; index++) {
+      String name = TABLE + index;
+      if (ServerRanking.rankServers(name, Set.of(address, otherAddress)).get(0).equals(address)) {
+        return name;
+      }
+    }
+  }
+
+  private boolean isAppendDenied(Catalog client, String tableName) {
+    try {
+      appendBatch(client.loadTable(tableName), "writer", ++batchCount);
+      return false;
+    } catch (PermissionDeniedException denial) {
+      return true;
+    }
   }
 
   private TableServer startListedServer(ServerSettings.Builder settings) throws IOException {

@@ -136,8 +136,19 @@ public final class ServerRouter {
   public synchronized void removeServerIfUnreachable(String address) {
     ServerMonitor server = members.get(address);
     if (server != null && server.getHealth() == Health.UNREACHABLE) {
-      setMembers(ImmutableSortedMap.copyOf(Maps.filterKeys(members, key -> !key.equals(address))));
+      removeServer(address);
     }
+  }
+
+  public synchronized void removeServerIfAnotherIsReachable(String address) {
+    if (members.values().stream()
+        .anyMatch(other -> other.isReachable() && !other.getAddress().equals(address))) {
+      removeServer(address);
+    }
+  }
+
+  public synchronized void removeServer(String address) {
+    setMembers(ImmutableSortedMap.copyOf(Maps.filterKeys(members, key -> !key.equals(address))));
   }
 
   private void setMembers(ImmutableSortedMap<String, ServerMonitor> next) {

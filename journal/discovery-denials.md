@@ -1,0 +1,12 @@
+# Listed servers that deny a client
+
+Discovery treated a denied first ping like an absent server, and never checked a server again. Neither behaviour was released.
+
+- A client with a revoked token found no server and committed directly, as did a read-only token while all servers were down.
+  A client with a token now routes to the listed servers even if none accepts its ping. TLS still decides which of them receives the token.
+- After a server of another warehouse had bound a listed address, a running client kept that address and its requests were denied, even after
+  `tablelog servers --remove`. A denial now causes a read of the list and a ping, and a denied ping removes the server.
+
+Removing every denying server was rejected: a client whose token is revoked would end up with no server, and commit directly.
+
+**Test:** `MembershipTest`.
