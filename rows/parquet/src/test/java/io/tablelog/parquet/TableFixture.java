@@ -46,7 +46,7 @@ final class TableFixture {
   }
 
   String allocatePath() {
-    return "file" + pathCount++;
+    return "file" + pathCount++ + ".parquet";
   }
 
   List<Field> getColumns() {
