@@ -51,7 +51,8 @@ class FileCopierTest {
             .withTemporaryDirectory(directory);
 
     FileCopy copy =
-        new FileCopier(table.createReader(), table.store, table::allocatePath, options)
+        new FileCopier(
+                table.createReader(), table.store, () -> table.allocatePath() + ".parquet", options)
             .copyLiveRows(inputs, isSorted ? List.of("key") : List.of(), threadCount);
 
     List<String> expectedRows = table.readRows(inputs, columns);

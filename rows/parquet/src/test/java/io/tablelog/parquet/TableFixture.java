@@ -46,7 +46,7 @@ final class TableFixture {
   }
 
   String allocatePath() {
-    return "file" + pathCount++ + ".parquet";
+    return "file" + pathCount++;
   }
 
   List<Field> getColumns() {
