@@ -7,6 +7,7 @@ import io.tablelog.core.schema.TableProperties;
 import io.tablelog.spark.option.OptionSet;
 import io.tablelog.spark.option.OptionSpec;
 import io.tablelog.spark.option.OptionValues;
+import io.tablelog.spark.write.UpsertOptions;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -63,6 +64,10 @@ final class TablePropertyRules {
           "LOCATION and EXTERNAL are not supported; use the import procedure for existing files");
       checkArgument(
           !key.startsWith("hive."), "STORED AS and ROW FORMAT (%s) are not supported", key);
+      checkArgument(
+          !UpsertOptions.isUpsertOption(key),
+          "The table property %s has no effect on writes; set it as an option of each write",
+          key);
     }
     String collation = requested.getOrDefault(TableCatalog.PROP_COLLATION, "UTF8_BINARY");
     checkArgument(

@@ -255,6 +255,42 @@ class EarlierReadTest extends SparkFixture {
         () -> assertConflict(() -> runSql(MERGE + " WHEN NOT MATCHED BY SOURCE THEN DELETE")));
   }
 
+  @Test
+  void refusesAnUpsertOfCollectedRowsThatHaveChanged() throws Exception {
+    String upsert = "INSERT INTO k WITH ('upsert' = 'true') TABLE v";
+    runSql(
+        "CREATE TABLE k (id BIGINT, n BIGINT) TBLPROPERTIES ('primary-key' = 'id')",
+        "INSERT INTO k WITH ('upsert' = 'true') VALUES (1, 0)");
+    collectRows("SELECT id, n + 1 AS n FROM k", /* usesRdd= */ false);
+    runConcurrently("UPDATE k SET n = n + 10").run();
+
+    KnownBugs.expectFailure(
+        "spark-row-change-from-collected-rows", () -> assertConflict(() -> runSql(upsert)));
+  }
+
+  @Test
+  void refusesASecondOverwriteFromStaleRowsAfterAnotherCollection() throws Exception {
+    collectRows("TABLE t", /* usesRdd= */ false);
+    runSql("INSERT OVERWRITE t TABLE v");
+    runConcurrently("INSERT INTO t VALUES (2)").run();
+    assertIds("1", "2");
+
+    KnownBugs.expectFailure(
+        "spark-row-change-from-collected-rows",
+        () -> assertConflict(() -> runSql("INSERT OVERWRITE t TABLE v")));
+  }
+
+  @Test
+  void refusesAnOverwriteFromStaleRowsOfACollectedRdd() throws Exception {
+    Dataset<Row> input = spark.table("t");
+    spark.createDataFrame(input.javaRDD().collect(), input.schema()).createOrReplaceTempView("v");
+    runConcurrently("INSERT INTO t VALUES (2)").run();
+
+    KnownBugs.expectFailure(
+        "spark-row-change-from-collected-rows",
+        () -> assertConflict(() -> runSql("INSERT OVERWRITE t TABLE v")));
+  }
+
   /** Stores the result of {@code query} as the view {@code v}. PySpark makes an RDD of a list. */
   private void collectRows(String query, boolean usesRdd) {
     Dataset<Row> input = spark.sql(query);

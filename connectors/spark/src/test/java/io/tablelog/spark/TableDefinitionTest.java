@@ -42,6 +42,9 @@ class TableDefinitionTest extends SparkFixture {
       t (id INT) OPTIONS (password 'x') | OPTIONS
       t (id INT) TBLPROPERTIES ('delta.appendOnly' = 'true') | expected false
       t TBLPROPERTIES ('write.wap.enabled' = 'true') AS SELECT 1 id | write.wap.enabled
+      t (id INT) TBLPROPERTIES ('primary-key' = 'id', 'upsert' = 'true') | option of each write
+      t TBLPROPERTIES ('UPSERT' = 'true') AS SELECT 1 id | option of each write
+      t (id INT) TBLPROPERTIES ('operation-column' = 'op') | option of each write
       lake.other.t (id INT) | SCHEMA_NOT_FOUND
       """)
   void refusesWhatATableWouldNotKeep(String definition, String expectedMessage) {

@@ -51,6 +51,10 @@ public final class UpsertOptions {
     return WriteOptions.findFlag(input, UPSERT).orElse(false);
   }
 
+  public static boolean isUpsertOption(String key) {
+    return OPTIONS.stream().anyMatch(option -> option.matchesKey(key));
+  }
+
   /** Extends the options of a write that is no upsert. */
   static OptionSet addRefusals(OptionSet options) {
     return options
