@@ -204,6 +204,8 @@ public final class CatalogBuilder {
             security.token().isPresent());
     if (discoversServers && security.permitsListedServers()) {
       router.setDiscovery(discovery::prepareRequest);
+    } else if (discoversServers && servers.isEmpty()) {
+      router.setDiscovery(new DirectModeGuard(catalog, clientScheduler)::prepareRequest);
     }
     return new Catalog(
         catalog,

@@ -130,8 +130,12 @@ class MembershipTest extends ServerFixture {
         configureClient().setToken("secret").setTrustedCertificates(tls.certificateChain());
 
     // These servers accept any token, so a client that had sent one would use them.
-    assertThat(appendAndGetCommitter(configureClient().setToken("secret"))).isEqualTo(DIRECT);
-    assertThat(appendAndGetCommitter(trusting.setTls(false))).isEqualTo(DIRECT);
+    for (CatalogBuilder client :
+        List.of(configureClient().setToken("secret"), trusting.setTls(false))) {
+      assertThatThrownBy(() -> appendAndGetCommitter(client))
+          .isInstanceOf(PermissionDeniedException.class)
+          .hasMessageContainingAll("TABLELOG_CA_FILE", "TABLELOG_SERVERS");
+    }
     assertThatThrownBy(
             () ->
                 appendAndGetCommitter(
@@ -142,6 +146,16 @@ class MembershipTest extends ServerFixture {
     Table table =
         closeLater(trusting.setRequestTimeout(Duration.ofSeconds(30)).build()).loadTable(TABLE);
     waitUntil(() -> appendAndGetCommitter(table).equals(trusted.getAddress()));
+  }
+
+  @Test
+  void commitsDirectlyWithATokenIfNoServerIsListedOrOnRequest() throws IOException {
+    closeLater(configureClient().build()).createTable(TABLE, DEFINITION);
+    assertThat(appendAndGetCommitter(configureClient().setToken("secret"))).isEqualTo(DIRECT);
+
+    TableServer unused = startListedServer(configureServer());
+    assertThat(appendAndGetCommitter(configureClient(CatalogBuilder.NO_SERVERS).setToken("secret")))
+        .isEqualTo(DIRECT);
   }
 
   @Test

@@ -104,7 +104,10 @@ public final class ServerRouter {
                         settings.silenceTimeout())));
   }
 
-  /** Makes each request wait for a future of {@code prepareRequest}, which may add servers. */
+  /**
+   * Makes each request wait for a future of {@code prepareRequest}, which may add servers or fail
+   * the request.
+   */
   public void setDiscovery(Supplier<CompletableFuture<Void>> prepareRequest) {
     this.prepareRequest = prepareRequest;
   }
@@ -189,7 +192,7 @@ public final class ServerRouter {
       @Override
       public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
         CompletableFuture<Void> prepared = prepareRequest.get();
-        return prepared.isDone()
+        return prepared.isDone() && !prepared.isCompletedExceptionally()
             ? routeRequest(request, context)
             : prepared.thenCompose(unused -> routeRequest(request, context));
       }

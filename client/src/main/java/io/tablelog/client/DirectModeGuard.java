@@ -1,0 +1,61 @@
+package io.tablelog.client;
+
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.ServiceException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Denies the requests of a client that may send its token to no server, if the warehouse lists any.
+ * Those requests would otherwise use storage directly, and bypass the access rules. Thread-safe.
+ */
+final class DirectModeGuard {
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(30);
+
+  private final AsyncCatalog catalog;
+  private final Scheduler scheduler;
+  private @Nullable CompletableFuture<Void> lastCheck;
+  private long lastCheckNanos;
+
+  DirectModeGuard(AsyncCatalog catalog, Scheduler scheduler) {
+    this.catalog = catalog;
+    this.scheduler = scheduler;
+  }
+
+  /** Completes if a request may use storage directly, and otherwise fails. */
+  synchronized CompletableFuture<Void> prepareRequest() {
+    long nowNanos = scheduler.getNanoTime();
+    if (lastCheck == null
+        || lastCheck.isCompletedExceptionally()
+        || nowNanos - lastCheckNanos > CHECK_INTERVAL.toNanos()) {
+      lastCheckNanos = nowNanos;
+      lastCheck = checkNoServerIsListed();
+    }
+    return lastCheck;
+  }
+
+  private CompletableFuture<Void> checkNoServerIsListed() {
+    return catalog
+        .retryDuringOutage(catalog.getCatalogLog()::readState)
+        .handle(
+            (state, failure) -> {
+              if (failure != null) {
+                // A role without the right to read the list may still use its own tables.
+                if (Futures.unwrapFailure(failure) instanceof TableUnavailableException outage) {
+                  throw new ServiceException(
+                      ServiceException.Code.STORAGE_UNAVAILABLE,
+                      String.valueOf(outage.getMessage()),
+                      outage);
+                }
+              } else if (!state.getServerAddresses().isEmpty()) {
+                throw new ServiceException(
+                    ServiceException.Code.PERMISSION_DENIED,
+                    "The warehouse lists servers, but this client cannot verify them before it sends its token."
+                        + " Set TABLELOG_CA_FILE with TLS enabled, or set TABLELOG_SERVERS or the client's servers to their addresses, or to none for direct mode");
+              }
+              return null;
+            });
+  }
+}
