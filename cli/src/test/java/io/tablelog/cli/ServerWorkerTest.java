@@ -123,6 +123,32 @@ class ServerWorkerTest {
         .contains(oversized.getPhysicalPath(), "-Xmx");
   }
 
+  @Test
+  void startsInAnEnvironmentThatSelectsDirectMode() throws Exception {
+    var unused = startServer(Map.of("TABLELOG_SERVERS", "none"), "--no-maintenance");
+
+    waitForRegistration();
+  }
+
+  @Test
+  void removesNoServerIfOneAddressIsUnlisted() throws Exception {
+    var unused = startServer(Map.of(), "--no-maintenance");
+    waitForRegistration();
+    String address = Iterables.getOnlyElement(table.getCatalog().listServers());
+    CommandRunner runner =
+        new CommandRunner(Map.of("TABLELOG_WAREHOUSE", directory.resolve("warehouse").toString()));
+
+    assertThat(runner.runFailure(2, "servers", "--remove=unlisted.invalid:1," + address))
+        .contains("unlisted.invalid:1");
+    assertThat(table.getCatalog().listServers()).containsExactly(address);
+    assertThat(runner.runJson("servers", "--remove=" + address)).isEmpty();
+  }
+
+  private void waitForRegistration() throws Exception {
+    Processes.waitUntil(
+        "the server is listed", TIMEOUT, () -> table.getCatalog().listServers().size() == 1);
+  }
+
   private void writeCredentials(String token) throws Exception {
     String command =
         "openssl req -x509 -newkey rsa:2048 -nodes -days 1 -subj /CN=127.0.0.1"

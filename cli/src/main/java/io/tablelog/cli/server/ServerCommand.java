@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Throwables;
 import io.tablelog.cli.framework.BaseCommand;
 import io.tablelog.cli.framework.CommandFailedException;
+import io.tablelog.client.CatalogBuilder;
 import io.tablelog.core.unit.Units;
 import io.tablelog.protocol.ConnectionSecurity;
 import io.tablelog.server.ServerSettings;
@@ -178,6 +179,11 @@ public final class ServerCommand extends BaseCommand {
     new CountDownLatch(1).await();
   }
 
+  private List<String> getMembers() {
+    List<String> addresses = members == null ? getOptions().getServers() : members;
+    return addresses.equals(List.of(CatalogBuilder.NO_SERVERS)) ? List.of() : addresses;
+  }
+
   private ServerSettings createSettings() {
     ServerLimits defaults = ServerLimits.computeDefaults();
     ServerSettings.Builder settings =
@@ -187,7 +193,7 @@ public final class ServerCommand extends BaseCommand {
             .setPort(port)
             .setHttpPort(httpPort)
             .setRegistersAddress(true)
-            .setMembers(members == null ? getOptions().getServers() : members)
+            .setMembers(getMembers())
             .setAllowsInsecure(insecure)
             .setPeerSecurity(
                 new ConnectionSecurity(

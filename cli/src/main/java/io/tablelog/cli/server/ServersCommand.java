@@ -1,5 +1,7 @@
 package io.tablelog.cli.server;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.tablelog.cli.framework.CatalogCommand;
 import io.tablelog.client.Catalog;
 import java.util.List;
@@ -21,10 +23,16 @@ public final class ServersCommand extends CatalogCommand {
 
   @Override
   protected void runWithCatalog(Catalog catalog) {
+    List<String> listed = catalog.listServers();
+    for (String address : removedAddresses) {
+      checkArgument(
+          listed.contains(address),
+          "--remove=%s is not among the listed servers %s",
+          address,
+          listed);
+    }
     printList(
-        removedAddresses.isEmpty()
-            ? catalog.listServers()
-            : catalog.removeServers(removedAddresses),
+        removedAddresses.isEmpty() ? listed : catalog.removeServers(removedAddresses),
         address -> address);
   }
 }
