@@ -37,8 +37,14 @@ final class MaintenanceScheduler implements AutoCloseable {
   private static final int CONCURRENT_EXAMINATION_COUNT = 4;
   private static final int CONCURRENT_CLEANUP_COUNT = 4;
 
-  /** With more batches in the background, only servers activate tables. */
+  /** With this many batches in the background, probes are limited to the reserved batches. */
   private static final int MAX_BATCH_COUNT = 32;
+
+  /**
+   * Probes continue until the first steps of probed tables run this many batches, so active tables
+   * starve no purge.
+   */
+  private static final int RESERVED_PROBE_BATCH_COUNT = 4;
 
   /** In a warehouse up to this size, each table is examined as soon as it is listed. */
   private static final int MAX_EAGER_TABLE_COUNT = 100;
@@ -73,14 +79,9 @@ final class MaintenanceScheduler implements AutoCloseable {
 
   private final ScheduledThreadPoolExecutor cleanupExecutor =
       createExecutor("tablelog-cleanup-%d", CONCURRENT_CLEANUP_COUNT);
-  private final ThreadPoolExecutor batchExecutor =
-      new ThreadPoolExecutor(
-          0,
-          Integer.MAX_VALUE,
-          1,
-          TimeUnit.MINUTES,
-          new SynchronousQueue<>(),
-          createThreadFactory("tablelog-batch-%d"));
+  private final ThreadPoolExecutor batchExecutor = createBatchExecutor("tablelog-batch-%d");
+  private final ThreadPoolExecutor probeBatchExecutor =
+      createBatchExecutor("tablelog-probe-batch-%d");
   private long nextListingNanos = System.nanoTime();
   private boolean hasListed;
 
@@ -114,9 +115,16 @@ final class MaintenanceScheduler implements AutoCloseable {
 
   @Override
   public void close() {
-    List.of(monitorExecutor, cleanupExecutor, examinationExecutor, stepExecutor, batchExecutor)
+    List.of(
+            monitorExecutor,
+            cleanupExecutor,
+            examinationExecutor,
+            stepExecutor,
+            batchExecutor,
+            probeBatchExecutor)
         .forEach(ExecutorService::shutdownNow);
-    for (ExecutorService executor : List.of(examinationExecutor, stepExecutor, batchExecutor)) {
+    for (ExecutorService executor :
+        List.of(examinationExecutor, stepExecutor, batchExecutor, probeBatchExecutor)) {
       var unused = Uninterruptibles.awaitTerminationUninterruptibly(executor, CLOSE_TIMEOUT);
     }
   }
@@ -151,11 +159,13 @@ final class MaintenanceScheduler implements AutoCloseable {
   }
 
   private void activateProbedTables() {
+    int probeBatchCount = probeBatchExecutor.getActiveCount();
     if (examinationExecutor.getQueue().isEmpty()
-        && batchExecutor.getActiveCount() < MAX_BATCH_COUNT) {
+        && (probeBatchCount < RESERVED_PROBE_BATCH_COUNT
+            || probeBatchCount + batchExecutor.getActiveCount() < MAX_BATCH_COUNT)) {
       idleTables
           .takeDueTables()
-          .forEach(directory -> activateTable(directory, examinationExecutor));
+          .forEach(directory -> activateTable(directory, examinationExecutor, probeBatchExecutor));
     }
     Duration loadedPeriod = settings.interval().multipliedBy(LOADED_INTERVAL_COUNT);
     tables
@@ -165,13 +175,18 @@ final class MaintenanceScheduler implements AutoCloseable {
   }
 
   private void activateTable(String name, Executor executor) {
-    TableMaintenance table = tables.computeIfAbsent(name, createMaintenance);
-    executor.execute(() -> runStep(table));
+    activateTable(name, executor, batchExecutor);
   }
 
-  private void runStep(TableMaintenance table) {
+  private void activateTable(String name, Executor executor, Executor firstBatchExecutor) {
+    TableMaintenance table = tables.computeIfAbsent(name, createMaintenance);
+    executor.execute(() -> runStep(table, firstBatchExecutor));
+  }
+
+  private void runStep(TableMaintenance table, Executor stepBatchExecutor) {
     Duration interval = settings.interval();
-    boolean hasSucceeded = table.runTask(() -> table.rewriteUrgentFiles(batchExecutor)).isEmpty();
+    boolean hasSucceeded =
+        table.runTask(() -> table.rewriteUrgentFiles(stepBatchExecutor)).isEmpty();
     if (settings.runsCleanup()) {
       cleanupTimes.recordIdleTime(table.getName(), table.getIdleTime());
     }
@@ -186,7 +201,9 @@ final class MaintenanceScheduler implements AutoCloseable {
             .findStepDelay()
             .filter(unused -> !isQuiet)
             .orElse(TableMaintenance.computePollDelay(table.getIdleTime(), interval));
-    var unused = stepExecutor.schedule(() -> runStep(table), delay.toNanos(), TimeUnit.NANOSECONDS);
+    var unused =
+        stepExecutor.schedule(
+            () -> runStep(table, batchExecutor), delay.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   private boolean tryDeactivateTable(TableMaintenance table) {
@@ -242,6 +259,16 @@ final class MaintenanceScheduler implements AutoCloseable {
         }
       }
     };
+  }
+
+  private static ThreadPoolExecutor createBatchExecutor(String nameFormat) {
+    return new ThreadPoolExecutor(
+        0,
+        Integer.MAX_VALUE,
+        1,
+        TimeUnit.MINUTES,
+        new SynchronousQueue<>(),
+        createThreadFactory(nameFormat));
   }
 
   private static ThreadFactory createThreadFactory(String nameFormat) {

@@ -5,18 +5,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.Table;
+import io.tablelog.data.DataEngine;
+import io.tablelog.data.input.RowSource;
+import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.jobs.compaction.CompactionScope;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +69,60 @@ class IdleTablesTest extends WarehouseTest {
     assertThat(table.getSnapshot().getDeletedRowCount()).isOne();
 
     clockOffset = Duration.ofDays(20);
+
+    waitUntil(() -> table.getSnapshot().getDeletedRowCount() == 0);
+    assertExpectedRows();
+  }
+
+  @Test
+  void purgesAnIdleTableWhileOtherTablesRunTheMaximumBatchCount() throws Exception {
+    int busyTableCount = 32;
+    for (int index = 0; index < busyTableCount; index++) {
+      Table busy = catalog.createTable("busy" + index, DEFINITION);
+      engine
+          .appendRows(
+              busy,
+              RowSource.ofRows(IntStream.range(0, 10).mapToObj(id -> List.of(id, 0)).toList()))
+          .commitWithoutBatchId();
+    }
+    appendFiles(0, 1, 10);
+    Set<Thread> blockedThreads = ConcurrentHashMap.newKeySet();
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    DataEngine blockingEngine =
+        openEngine(
+            (phase, completedCount, totalCount) -> {
+              blockedThreads.add(Thread.currentThread());
+              release.join();
+            });
+    Catalog later = openCatalog(Duration.ofDays(21));
+    MaintenanceScheduler scheduler =
+        new MaintenanceScheduler(
+            later,
+            createSettings(),
+            new ConcurrentHashMap<>(),
+            name ->
+                new TableMaintenance(
+                    later,
+                    name,
+                    name,
+                    handle ->
+                        (name.equals("t") ? engine : blockingEngine)
+                            .createCompactor(
+                                handle, CompactionOptions.DEFAULT.withScope(CompactionScope.DUE))));
+    closer.register(scheduler::close);
+    closer.register(() -> release.complete(true));
+    // The scheduler reads this record of a server before it lists the warehouse.
+    Map<String, Long> sequences = new HashMap<>();
+    for (int index = 0; index < busyTableCount; index++) {
+      Table busy = catalog.loadTable("busy" + index);
+      engine.deleteRows(busy, "id = 3").commitWithoutBatchId();
+      sequences.put(busy.getDirectory(), busy.getSnapshot().getLogSequence());
+    }
+    ActivityFeed.publishSequences(catalog.getObjectStore(), "host:1", sequences).join();
+    scheduler.startScheduling();
+    waitUntil(() -> blockedThreads.size() >= busyTableCount && hasIdleRecord());
+
+    deleteRow(3);
 
     waitUntil(() -> table.getSnapshot().getDeletedRowCount() == 0);
     assertExpectedRows();
@@ -145,6 +208,16 @@ class IdleTablesTest extends WarehouseTest {
     return requests.stream().filter(request -> request.contains(" t/")).toList();
   }
 
+  private static WorkerSettings createSettings() {
+    return new WorkerSettings(
+        Optional.empty(),
+        SHORT_INTERVAL,
+        2,
+        WorkerSettings.DEFAULT.temporaryDirectory(),
+        false,
+        Map.of());
+  }
+
   private MaintenanceWorker startWorker() {
     ObjectStore warehouse = catalog.getObjectStore();
     ObjectStore store =
@@ -168,13 +241,7 @@ class IdleTablesTest extends WarehouseTest {
         new MaintenanceWorker(
             openCatalog(
                 Catalog.builder().setObjectStore(store), () -> Instant.now().plus(clockOffset)),
-            new WorkerSettings(
-                Optional.empty(),
-                SHORT_INTERVAL,
-                2,
-                WorkerSettings.DEFAULT.temporaryDirectory(),
-                false,
-                Map.of()));
+            createSettings());
     closer.register(worker::close);
     worker.startMaintenance();
     return worker;

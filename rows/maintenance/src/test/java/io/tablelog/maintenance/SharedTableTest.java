@@ -140,6 +140,21 @@ class SharedTableTest extends WarehouseTest {
   }
 
   @Test
+  void compactsThePartitionsThatAnotherCompactorsFilterExcludes() {
+    Compactor filtered = engine.createCompactor(table, DUE.withFilter(Predicates.equal("part", 0)));
+    Compactor unfiltered = engine.createCompactor(table, DUE);
+    unfiltered.setInterval(Duration.ofHours(1));
+    assertThat(unfiltered.runStep().commitCount()).isZero();
+    appendFiles(0, 20, 1);
+    appendFiles(1, 20, 1);
+
+    assertThat(filtered.runStep().removed().fileCount()).isEqualTo(20);
+    assertThat(unfiltered.runStep().removed().fileCount()).isEqualTo(20);
+    assertThat(listFiles(1)).hasSize(1);
+    assertExpectedRows();
+  }
+
+  @Test
   void takesOverFromPausedCompactorWhoseCopyThenCommitsNothing() {
     appendFiles(0, 20, 10);
     Compactor later =

@@ -56,10 +56,13 @@ final class CompactionPass {
     this.result = CompactionResult.createEmpty(readVersion);
   }
 
-  /** Makes the groups of later batches take {@code files} too. */
-  void includeNewFiles(NewFiles files) {
+  /**
+   * Makes the groups of later batches take {@code files} too. If {@code isFiltered}, the commits
+   * get an operation for which no other compactor enters standby.
+   */
+  void includeNewFiles(NewFiles files, boolean isFiltered) {
     newFiles = files;
-    operation = NEW_FILES_OPERATION;
+    operation = isFiltered ? NEW_FILES_OPERATION + ", filtered" : NEW_FILES_OPERATION;
   }
 
   /** Copies and commits {@code plannedGroups}, and waits for any reservation. */

@@ -138,7 +138,8 @@ final class StepRunner {
       pass.includeNewFiles(
           new NewFiles(
               step.snapshot().getVersion(),
-              file -> step.planner().isSmall(file) && filter.mustMatch(file)));
+              file -> step.planner().isSmall(file) && filter.mustMatch(file)),
+          /* isFiltered= */ !filter.equals(BoundPredicate.ALWAYS_TRUE));
       if (tracker.getActivity().hasUpsertWithin(MIN_INTERVAL_BESIDE_UPSERTS)) {
         nextShortBatchNanos = System.nanoTime() + MIN_INTERVAL_BESIDE_UPSERTS.toNanos();
       }
