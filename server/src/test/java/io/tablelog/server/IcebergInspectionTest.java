@@ -11,6 +11,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.format.ExactFileNames;
 import io.tablelog.storage.ObjectNotFoundException;
 import io.tablelog.storage.ObjectStore;
+import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -52,18 +53,36 @@ final class IcebergInspectionTest extends ServerFixture {
         closeLater(configureClient().build())
             .createTable(TABLE, TableDefinition.parseText("score double"));
     appendFile(table, 1L << 60, isExact ? ExactFileNames::derivePath : path -> path);
+
+    String response = fetchLoadResponse("Apache Iceberg 1.12.0");
+
+    assertThat(response).contains("metadata-location");
+    assertThat(response.contains("scan-planning-mode")).isEqualTo(!isExact);
+  }
+
+  @Test
+  void refusesAClientWithoutServerPlanningForAnUninspectedFile() throws Exception {
+    Table table =
+        closeLater(configureClient().build())
+            .createTable(TABLE, TableDefinition.parseText("score double"));
+    appendFile(table, 1L << 60, path -> path);
+
+    String response = fetchLoadResponse("Apache Iceberg 1.10.1");
+
+    KnownBugs.expectFailure(
+        "iceberg-old-reader-misses-unsampled-rows",
+        () -> assertThat(response).contains("BadRequestException"));
+  }
+
+  private String fetchLoadResponse(String clientVersion) throws Exception {
     TableServer server = closeLater(TableServer.startServer(configureServer().build()));
     HttpRequest request =
         HttpRequest.newBuilder(
                 URI.create(server.getHttpUri() + "/iceberg/v1/namespaces/default/tables/" + TABLE))
-            .header("X-Client-Version", "Apache Iceberg 1.12.0")
+            .header("X-Client-Version", clientVersion)
             .build();
 
-    String response =
-        HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString()).body();
-
-    assertThat(response).contains("metadata-location");
-    assertThat(response.contains("scan-planning-mode")).isEqualTo(!isExact);
+    return HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString()).body();
   }
 
   private Set<String> listReadsOfNewServer() throws IOException {

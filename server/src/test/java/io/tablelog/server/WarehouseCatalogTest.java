@@ -12,6 +12,7 @@ import io.tablelog.client.DefinitionCheck;
 import io.tablelog.client.DroppedTable;
 import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
+import io.tablelog.client.TableExistsException;
 import io.tablelog.client.VersionExpiredException;
 import io.tablelog.client.View;
 import io.tablelog.core.cleanup.CleanupOptions;
@@ -38,6 +39,19 @@ import org.junit.jupiter.api.io.TempDir;
 /** Names through a server, its Iceberg catalog and its access rules. */
 final class WarehouseCatalogTest extends ServerFixture {
   private static final String NAMESPACES = "/iceberg/v1/namespaces";
+
+  @Test
+  void refusesAnUndropWhoseNameIsInUse() throws IOException {
+    Catalog catalog = openClient(startServer(configureServer()));
+    appendBatch(catalog.createTable("a", DEFINITION), "loader", 1);
+    catalog.dropTable("a");
+    catalog.createTable("b", DEFINITION);
+    catalog.renameTable("b", "a");
+
+    assertThatThrownBy(() -> catalog.undropTable("a")).isInstanceOf(TableExistsException.class);
+    assertThat(catalog.listTables()).containsExactly("a");
+    assertThat(catalog.loadTable("a").getSnapshot().getRowCount()).isZero();
+  }
 
   @Test
   void keepsTheIcebergUuidAcrossARenameAndAnUndrop() throws IOException {

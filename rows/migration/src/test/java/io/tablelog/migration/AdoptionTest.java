@@ -282,6 +282,19 @@ class AdoptionTest extends MigrationTestBase {
   }
 
   @Test
+  void erasesFileOfBatchThatFailedAtFence() throws Exception {
+    TestSource source = createSource("delta");
+    migrateSource(source);
+    ModelFile file = source.writeFile(1, 8);
+    adoptSource(source);
+    assertThatThrownBy(() -> source.commitChange(List.of(file), List.of(), QUERY_ID, 1))
+        .isInstanceOf(UncheckedIOException.class);
+    catalog.cleanupTable(NAME, ERASURE.withFullSweep(true));
+    KnownBugs.expectFailure(
+        "migration-source-files-outlive-erasure", () -> assertThat(file.path()).doesNotExist());
+  }
+
+  @Test
   void refusesMissingFileBeforeFence() throws IOException {
     TestSource source = createSource("delta");
     Path path = source.appendFile(1).path();

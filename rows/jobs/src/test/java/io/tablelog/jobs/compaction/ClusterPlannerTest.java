@@ -61,7 +61,8 @@ class ClusterPlannerTest {
                   .count())
           .isLessThan(8);
     }
-    assertThat(rewrittenKeyCount).isLessThanOrEqualTo(8 * addedKeyCount);
+    // The model is deterministic, and rewrites each key 7.2 times.
+    assertThat(rewrittenKeyCount).isLessThanOrEqualTo(addedKeyCount * 73 / 10);
   }
 
   @Test

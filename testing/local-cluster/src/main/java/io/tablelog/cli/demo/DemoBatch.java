@@ -135,8 +135,17 @@ record DemoBatch(int writerIndex, int batchNumber) {
   }
 
   RowSource createSource() {
+    return createSource(createRows());
+  }
+
+  private static RowSource createSource(Iterable<List<Object>> rows) {
     return RowSource.ofRows(
-        DEFINITION.getSchema().getFields().stream().map(Field::name).toList(), createRows());
+        DEFINITION.getSchema().getFields().stream().map(Field::name).toList(), rows);
+  }
+
+  /** The source has no known size, so its job uploads files instead of sending rows to a server. */
+  RowSource createUploadedSource() {
+    return createSource(() -> createRows().iterator());
   }
 
   List<List<Object>> createRows() {

@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
 
 /** The demo's jobs and faults. The streams' progress triggers each step, so any speed works. */
 final class DemoScenario implements AutoCloseable {
-  private static final int KILLED_STREAM = 1;
+  static final int KILLED_STREAM = 1;
   private static final int PAUSED_STREAM = 2;
   private static final int KILL_BATCH = 5;
   private static final int PAUSE_BATCH = 8;

@@ -3,6 +3,7 @@ package io.tablelog.cli.demo;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.data.DataEngine;
+import io.tablelog.data.input.RowSource;
 import io.tablelog.jobs.JobResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -56,8 +57,12 @@ public final class StreamWriter {
         long startNanos = System.nanoTime();
         DemoBatch batch = new DemoBatch(writerIndex, batchNumber);
         breakpointEnabled = batchNumber == breakpointBatch;
-        JobResult result =
-            engine.appendRows(table, batch.createSource()).commitBatch(batch.toBatchId());
+        // The killed stream leaves uncommitted files, and the paused one sends its rows late.
+        RowSource source =
+            writerIndex == DemoScenario.KILLED_STREAM
+                ? batch.createUploadedSource()
+                : batch.createSource();
+        JobResult result = engine.appendRows(table, source).commitBatch(batch.toBatchId());
         System.out.println(
             COMMITTED_EVENT
                 + " "
