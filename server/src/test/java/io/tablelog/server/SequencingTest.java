@@ -31,6 +31,7 @@ import io.tablelog.sequencer.ChangeBatch;
 import io.tablelog.sequencer.KeyedTable;
 import io.tablelog.server.access.TlsFiles;
 import io.tablelog.storage.ObjectInfo;
+import io.tablelog.testing.KnownBugs;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -152,6 +153,29 @@ class SequencingTest extends SequencingFixture {
 
     assertThat(readTags(table, 1)).containsExactly("a");
     assertThat(table.findBatch(BatchId.of("a", 1))).isEmpty();
+  }
+
+  @Test
+  void keepsALaterBatchOfAnotherClientAfterATimeout() throws Exception {
+    List<Node> nodes = startNodes(2);
+    Node first = nodes.get(0);
+    Table table = openClient(nodes).createTable(TABLE, KEYED_DEFINITION);
+    Table timedOutClient =
+        closeLater(configureClient(List.of(first)).setRequestTimeout(Duration.ofSeconds(4)).build())
+            .loadTable(TABLE);
+    CompletableFuture<Committed> commit =
+        first.stallAtUpload(() -> upsertRow(timedOutClient, "a", 0, ROW));
+    assertThatThrownBy(commit::join).hasCauseInstanceOf(CommitOutcomeUnknownException.class);
+    first.sequencerProxy.close();
+
+    upsertRow(table, "a", 1, Map.of("id", 1, "tag", "newer")).join();
+    assertThat(readTags(table, 1)).containsExactly("newer");
+    first.resumeUploads();
+    waitForIdleSequencers(table);
+
+    List<Object> tags = readTags(table, 1);
+    assertThat(tags).hasSize(1);
+    KnownBugs.expectFailure("late-change-batch", () -> assertThat(tags).containsExactly("newer"));
   }
 
   @Test
