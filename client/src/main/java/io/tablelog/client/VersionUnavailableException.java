@@ -4,7 +4,7 @@ package io.tablelog.client;
 public final class VersionUnavailableException extends TablelogException {
   private static final long serialVersionUID = 1;
 
-  VersionUnavailableException(String message) {
+  public VersionUnavailableException(String message) {
     super(message, null);
   }
 }

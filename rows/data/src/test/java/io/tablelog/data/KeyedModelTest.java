@@ -17,6 +17,7 @@ import io.tablelog.client.SourceIdMismatchException;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableDroppedException;
 import io.tablelog.client.TableNotFoundException;
+import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.MarkerFiles;
@@ -33,6 +34,7 @@ import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionScope;
+import io.tablelog.jobs.feed.ChangeFeed;
 import io.tablelog.parquet.format.RowLineage;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.FileStores;
@@ -98,6 +100,9 @@ final class KeyedModelTest extends WarehouseTest {
   private int uniqueNumber;
   private int step;
 
+  /** The last version whose change feed has been checked. */
+  private long feedVersion;
+
   static IntStream listSeeds() {
     return IntStream.range(0, SEED_COUNT);
   }
@@ -144,6 +149,7 @@ final class KeyedModelTest extends WarehouseTest {
             .applyChanges(chooseKey());
     table = catalog.createTable("t", writerDefinition);
     model = new KeyedModel();
+    feedVersion = table.getSnapshot().getVersion();
     for (Table handle : List.of(table, otherCatalog.loadTable("t"))) {
       sequencers.add(
           new Sequencer(
@@ -276,6 +282,7 @@ final class KeyedModelTest extends WarehouseTest {
     compactFiles(CompactionScope.DELETED_ROWS);
     assertThat(table.getSnapshot().scanFiles(Predicates.alwaysTrue()))
         .allMatch(file -> file.getDeletedRowCount() == 0 || MarkerFiles.holdsDigests(file));
+    checkFeed(table.getSnapshot().getVersion());
     model.retainMarkers(table.getDefinition().findPrimaryKey().orElseThrow());
     var unused =
         table.runCleanup(
@@ -283,6 +290,12 @@ final class KeyedModelTest extends WarehouseTest {
                 .withRetention(Duration.ZERO)
                 .withFullSweep(true)
                 .withErasesNow(true));
+    if (history.headMap(table.getSnapshot().getOldestRetainedVersion()).values().stream()
+        .anyMatch(expired -> !expired.getRows().isEmpty())) {
+      assertThatThrownBy(() -> Iterables.size(ChangeFeed.planSplits(table, 0, feedVersion)))
+          .isInstanceOf(VersionUnavailableException.class)
+          .hasMessageContaining("have expired");
+    }
     history.clear();
   }
 
@@ -440,6 +453,13 @@ final class KeyedModelTest extends WarehouseTest {
     model.setRows(actual);
     actual.forEach(row -> usedRowIds.add(row.rowId()));
     history.put(version, model.copyModel());
+    checkFeed(version);
+  }
+
+  private void checkFeed(long throughVersion) {
+    while (feedVersion < throughVersion) {
+      FeedCheck.checkCommit(table, fileStores, ++feedVersion);
+    }
   }
 
   private List<Row> readRows(Snapshot snapshot) {

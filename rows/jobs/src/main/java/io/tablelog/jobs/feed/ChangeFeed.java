@@ -1,0 +1,133 @@
+package io.tablelog.jobs.feed;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.FluentIterable;
+import io.tablelog.client.Change;
+import io.tablelog.client.Snapshot;
+import io.tablelog.client.Table;
+import io.tablelog.client.VersionUnavailableException;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.Field;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Plans the row-level change feed from the log alone. Every interface reads it through here. */
+public final class ChangeFeed {
+  public static final String CHANGE_TYPE_COLUMN = "_change_type";
+  public static final String COMMIT_VERSION_COLUMN = "_commit_version";
+  public static final String COMMIT_TIMESTAMP_COLUMN = "_commit_timestamp";
+
+  /** The {@link #estimateCost} at which a split ends. */
+  public static final long TARGET_SPLIT_COST = 64 << 20;
+
+  /** The cost of opening a file, and of decoding a row, as a number of bytes to read. */
+  private static final long FILE_COST = 256 << 10;
+
+  private static final long ROW_COST = 32;
+
+  /** Each split reads the lineage of all counterparts, so this limit keeps the total linear. */
+  private static final int MAX_MATCHING_SPLIT_COUNT = 64;
+
+  private ChangeFeed() {}
+
+  /**
+   * Returns the splits of the commits in ({@code afterVersion}, {@code throughVersion}], lazily and
+   * in version order. Within a commit, those with {@link ChangeSplit#isBefore} come first.
+   *
+   * @throws VersionUnavailableException if {@code throughVersion} is not committed, or, during
+   *     iteration, if the rows of a commit are no longer retained
+   */
+  public static Iterable<ChangeSplit> planSplits(
+      Table table, long afterVersion, long throughVersion) {
+    checkArgument(
+        0 <= afterVersion && afterVersion <= throughVersion,
+        "afterVersion=%s must be from 0 to throughVersion=%s",
+        afterVersion,
+        throughVersion);
+    Snapshot head = table.getSnapshot();
+    if (throughVersion > head.getVersion()) {
+      throw new VersionUnavailableException(
+          "Version %d of table %s is not committed; the newest version is %d"
+              .formatted(throughVersion, table.getName(), head.getVersion()));
+    }
+    return FluentIterable.from(
+            table.readChanges(afterVersion, throughVersion, Predicates.alwaysTrue()))
+        .transformAndConcat(change -> planCommit(change, head));
+  }
+
+  /** Returns splits that have the live rows of {@code files} as inserts of {@code version}. */
+  public static List<ChangeSplit> planInserts(
+      long version, Instant timestamp, List<DataFile> files) {
+    return splitDelta(
+        version, timestamp, new RowDelta(List.of(), files.stream().map(FileRows::of).toList()));
+  }
+
+  /** Throws if one of {@code columns} has the name of a column that the feed adds. */
+  public static void checkColumnNames(List<Field> columns) {
+    for (Field column : columns) {
+      checkArgument(
+          Stream.of(CHANGE_TYPE_COLUMN, COMMIT_VERSION_COLUMN, COMMIT_TIMESTAMP_COLUMN)
+              .noneMatch(column.name()::equalsIgnoreCase),
+          "Column '%s' has the name of a column that the change feed adds; rename it",
+          column.name());
+    }
+  }
+
+  /** Returns the work of reading {@code rows}, as a number of bytes. */
+  public static long estimateCost(FileRows rows) {
+    DataFile file = rows.file();
+    return FILE_COST
+        + rows.maxRowCount() * (ROW_COST + file.getByteCount() / file.getPhysicalRowCount());
+  }
+
+  private static List<ChangeSplit> planCommit(Change change, Snapshot head) {
+    long version = change.entry().version();
+    RowDelta delta = RowDelta.of(change);
+    List<ChangeSplit> splits = splitDelta(version, change.entry().timestamp(), delta);
+    long requiredVersion = delta.before().isEmpty() ? version : version - 1;
+    if (!splits.isEmpty() && requiredVersion < head.getOldestRetainedVersion()) {
+      throw new VersionUnavailableException(
+          ("The row changes of version %d of table %s have expired; the oldest retained version is"
+                  + " %d. Read a retained version in full and continue from there, and raise the"
+                  + " table's retention if readers lag this far")
+              .formatted(version, head.getTableName(), head.getOldestRetainedVersion()));
+    }
+    return splits;
+  }
+
+  private static List<ChangeSplit> splitDelta(long version, Instant timestamp, RowDelta delta) {
+    // The splits share these copies.
+    List<FileRows> before = List.copyOf(delta.before());
+    List<FileRows> after = List.copyOf(delta.after());
+    List<ChangeSplit> splits = new ArrayList<>();
+    for (List<FileRows> files : groupFiles(before, !after.isEmpty())) {
+      splits.add(new ChangeSplit(version, timestamp, /* isBefore= */ true, files, after));
+    }
+    for (List<FileRows> files : groupFiles(after, !before.isEmpty())) {
+      splits.add(new ChangeSplit(version, timestamp, /* isBefore= */ false, files, before));
+    }
+    return splits;
+  }
+
+  private static List<List<FileRows>> groupFiles(List<FileRows> files, boolean hasCounterparts) {
+    long totalCost = files.stream().mapToLong(ChangeFeed::estimateCost).sum();
+    long targetCost =
+        Math.max(TARGET_SPLIT_COST, hasCounterparts ? totalCost / MAX_MATCHING_SPLIT_COUNT + 1 : 0);
+    List<List<FileRows>> groups = new ArrayList<>();
+    int startIndex = 0;
+    long cost = 0;
+    for (int index = 0; index < files.size(); index++) {
+      cost += estimateCost(files.get(index));
+      if (cost >= targetCost || index == files.size() - 1) {
+        groups.add(files.subList(startIndex, index + 1));
+        startIndex = index + 1;
+        cost = 0;
+      }
+    }
+    return groups;
+  }
+}
