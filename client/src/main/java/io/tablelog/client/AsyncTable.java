@@ -17,9 +17,8 @@ import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.index.FileSets;
 import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.lease.LeaseManager;
+import io.tablelog.core.lease.LeaseTarget;
 import io.tablelog.core.lease.RotatingLease;
-import io.tablelog.core.log.LogCache;
-import io.tablelog.core.log.LogReader;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.runtime.Futures;
@@ -73,13 +72,19 @@ public final class AsyncTable {
   }
 
   public CompletableFuture<String> getId() {
-    return Failures.callTranslated(
-        () ->
-            session
-                .getStorageCalls()
-                .callForRead(
-                    () -> new LogReader(getName(), getObjectStore(), new LogCache(0)).readFile(1))
-                .thenApply(first -> first.body().getAttemptId() + "-" + session.getIncarnation()));
+    return TableIdentity.readIdentity(session).thenApply(TableIdentity::getId);
+  }
+
+  /** Returns a handle for reading the versions of an earlier {@code incarnation}. */
+  AsyncTable openIncarnation(long incarnation) {
+    LeaseTarget target =
+        new LeaseTarget(session.getScheduler(), session.getService(), getDirectory(), incarnation);
+    // No definition has version 0, so the first read replaces this one.
+    return new AsyncTable(
+        catalog,
+        catalog.createSession(getName(), target, incarnation, 0, getDefinition()),
+        leases,
+        getLeaseTimeout());
   }
 
   /** Returns the version that created this handle's table. */

@@ -32,9 +32,15 @@ import java.util.function.LongFunction;
 public final class Table {
   private final AsyncTable table;
   private final Catalog catalog;
+  private final IncarnationChain incarnations;
 
   Table(AsyncTable table, Catalog catalog) {
-    this.table = table;
+    this(new IncarnationChain(table, List.of()), catalog);
+  }
+
+  private Table(IncarnationChain incarnations, Catalog catalog) {
+    this.incarnations = incarnations;
+    this.table = incarnations.table();
     this.catalog = catalog;
   }
 
@@ -65,11 +71,30 @@ public final class Table {
   /**
    * Returns a text that identifies this table among all tables of all warehouses, including earlier
    * and later tables of the same name. Store it with any version or lease id that outlives the
-   * process, and compare it before using those. A moved or copied table keeps its id. This reads
-   * one object from storage.
+   * process, and compare it before using those. A moved or copied table keeps its id. An undrop or
+   * a promotion changes it; see {@link #getIdentity}. This reads one object from storage.
    */
   public String getId() {
     return Blocking.awaitResult(table.getId());
+  }
+
+  /** Returns the table's current and former ids, which check the stored state of a sink. */
+  public TableIdentity getIdentity() {
+    return Blocking.awaitResult(TableIdentity.readIdentity(table.getSession()));
+  }
+
+  /**
+   * Returns the handle for a stream that has read up to {@code version} under {@code tableId}. Its
+   * {@link #readHistory}, {@link #readChanges} and {@link #getSnapshotAt(long)} also reach the
+   * versions before an undrop, and omit the entries of the drop and the undrop.
+   *
+   * @throws ResumeRefusedException if the id is another table's, or a promotion has lost that
+   *     version
+   */
+  public Table resumeReader(String tableId, long version) {
+    TableIdentity identity = getIdentity();
+    identity.checkReaderState(tableId, version);
+    return new Table(new IncarnationChain(table, identity.listDroppedIdentities()), catalog);
   }
 
   /** Returns the newest definition that this handle has seen, without I/O. */
@@ -128,7 +153,7 @@ public final class Table {
    * @throws VersionUnavailableException if {@code version} is not committed or not retained
    */
   public Snapshot getSnapshotAt(long version) {
-    return Blocking.awaitResult(table.getSnapshotAt(version));
+    return Blocking.awaitResult(incarnations.selectHandle(version).getSnapshotAt(version));
   }
 
   /** Returns the newest version committed at or before {@code time}, if it is retained. */
@@ -250,7 +275,9 @@ public final class Table {
    */
   public Iterable<HistoryEntry> readHistory(long afterVersion, long throughVersion) {
     return iterateVersions(
-        afterVersion, throughVersion, after -> table.readHistory(after, throughVersion));
+        afterVersion,
+        throughVersion,
+        after -> incarnations.readPage(after, throughVersion, AsyncTable::readHistory));
   }
 
   /**
@@ -270,7 +297,11 @@ public final class Table {
               throughVersion,
               after ->
                   bound.thenCompose(
-                      filter -> table.readBoundChanges(after, throughVersion, filter)))
+                      filter ->
+                          incarnations.readPage(
+                              after,
+                              throughVersion,
+                              (handle, start, end) -> handle.readBoundChanges(start, end, filter))))
           .iterator();
     };
   }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
@@ -16,6 +17,7 @@ import io.tablelog.storage.MemoryObjectStore;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +32,51 @@ class TableIdentityTest extends DirectModeFixture {
   @AfterEach
   void closeOtherCatalog() {
     otherCatalog.close();
+  }
+
+  @Test
+  void resumesReaderAcrossTwoUndrops() {
+    String id = table.getId();
+    long position = TestFiles.appendBatch(table, BatchId.of("writer", 0)).version();
+    long head = 0;
+    TestFiles.appendBatch(table, BATCH);
+    for (int batchNumber = 2; batchNumber <= 3; batchNumber++) {
+      head = TestFiles.appendBatch(dropAndUndrop(), BatchId.of("writer", batchNumber)).version();
+    }
+    Table reader = catalog.loadTable("tags").resumeReader(id, position);
+    assertThat(reader.readChanges(position, head, Predicates.alwaysTrue()))
+        .extracting(change -> change.entry().batch().batchNumber())
+        .containsExactly(1L, 2L, 3L);
+    assertThat(reader.readHistory(position, head)).hasSize(3);
+    assertThat(reader.getSnapshotAt(position).scanFiles(Predicates.alwaysTrue())).hasSize(1);
+    assertThatThrownBy(() -> reader.resumeReader(id, position + 2))
+        .isInstanceOf(ResumeRefusedException.class);
+    assertThatThrownBy(() -> reader.resumeReader(twin.getId(), position))
+        .isInstanceOf(ResumeRefusedException.class);
+  }
+
+  @Test
+  void resumesSinkOnlyWithItsBatchAndFiles() {
+    String id = table.getId();
+    TestFiles.appendBatch(table, BATCH);
+    List<DataFile> files = List.of(TestFiles.createFile("data/1/1/pending.parquet", "a"));
+    TableIdentity identity = dropAndUndrop().getIdentity();
+    assertThat(identity.getOriginalId()).isEqualTo(id).isNotEqualTo(identity.getId());
+    assertThatThrownBy(() -> identity.checkSinkState(id, Optional.of(BATCH), files))
+        .hasMessageContaining("pending.parquet");
+    TestFiles.storeFiles(table, files);
+    identity.checkSinkState(id, Optional.of(BATCH), files);
+    assertThatThrownBy(
+            () -> identity.checkSinkState(id, Optional.of(BatchId.of("writer", 2)), files))
+        .hasMessageContaining("batchNumber=2");
+    catalog.dropTable("tags");
+    assertThat(catalog.createTable("tags", TestFiles.DEFINITION).getIdentity().hasId(id)).isFalse();
+  }
+
+  private Table dropAndUndrop() {
+    catalog.dropTable("tags");
+    catalog.undropTable("tags");
+    return catalog.loadTable("tags");
   }
 
   @Test

@@ -403,6 +403,16 @@ class StreamingTest extends StreamFixture {
   }
 
   @Test
+  void resumesAfterUndrop() throws Exception {
+    copyStream(Map.of());
+    runSql("INSERT INTO input VALUES (4, 'a')", "DROP TABLE input");
+    catalog.undropTable("input");
+    runSql("INSERT INTO input VALUES (5, 'a')");
+    copyStream(Map.of());
+    assertOutput("1", "2", "3", "4", "5");
+  }
+
+  @Test
   void refusesOffsetsOfAnotherTable() throws Exception {
     copyStream(Map.of());
     runSql("CREATE TABLE other (id BIGINT, p STRING)", "INSERT INTO other VALUES (9, 'a')");

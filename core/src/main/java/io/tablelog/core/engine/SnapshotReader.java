@@ -264,6 +264,12 @@ final class SnapshotReader {
     if (state.getHeader().hasNaming()) {
       response.setNaming(state.getHeader().getNaming());
     }
+    if (request.getIncludesIdentities()) {
+      response
+          .setPromotionId(state.getHeader().getPromotionId())
+          .clearFormerIdentities()
+          .addAllFormerIdentities(state.getHeader().getFormerIdentitiesList());
+    }
     if (request.getIncludesLeases()) {
       response
           .clearLeases()

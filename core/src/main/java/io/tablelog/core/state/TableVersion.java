@@ -33,7 +33,7 @@ public record TableVersion(TableHeader header, FileIndex files) {
     if (entry.hasUndrop()) {
       continueIncarnation(header, entry);
     } else if (entry.hasCreate()) {
-      header.clearOriginalIncarnation();
+      header.clearOriginalIncarnation().clearFormerIdentities();
     }
     switch (entry.getChangeCase()) {
       case DATA -> {
@@ -77,6 +77,12 @@ public record TableVersion(TableHeader header, FileIndex files) {
 
   private static void continueIncarnation(TableHeader.Builder header, Entry create) {
     BatchScopes.extendScope(header, create.getVersion());
+    header
+        .addFormerIdentitiesBuilder()
+        .setPromotionId(header.getPromotionId())
+        .setIncarnation(header.getIncarnation())
+        .setLastVersion(create.getVersion() - 2)
+        .setWasDropped(true);
     header.addAllImportLocations(create.getUndrop().getImportLocationsList());
     if (header.getOriginalIncarnation() == 0) {
       header.setOriginalIncarnation(header.getIncarnation());

@@ -7,6 +7,7 @@ import io.tablelog.client.Change;
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
+import io.tablelog.client.TableIdentity;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
@@ -43,6 +44,7 @@ public final class AppendStream implements MicroBatchStream, SupportsTriggerAvai
   private final StreamExecution query = StreamingQueries.getCurrentQuery();
   private final TableVersion plannedVersion;
   private final Table table;
+  private final TableIdentity identity;
   private final String tableId;
   private final long incarnation;
   private final StreamOptions options;
@@ -53,19 +55,21 @@ public final class AppendStream implements MicroBatchStream, SupportsTriggerAvai
   AppendStream(TableVersion plannedVersion, CaseInsensitiveStringMap options) {
     this.options = new StreamOptions(options);
     this.plannedVersion = plannedVersion;
-    this.table = plannedVersion.table();
-    this.tableId = table.getId();
+    this.identity = plannedVersion.table().getIdentity();
+    this.tableId = identity.getId();
+    this.table = plannedVersion.table().resumeReader(tableId, 0);
     this.incarnation = plannedVersion.snapshot().getIncarnation();
     this.head = readHead(plannedVersion);
   }
 
+  /** Returns an id that an undrop keeps, because stored fingerprints contain it. */
   public String getTableId() {
-    return tableId;
+    return identity.getOriginalId();
   }
 
   /** Identifies the table and the start of a new stream, unless that depends on when it starts. */
   public Optional<String> describeFixedStart() {
-    return options.describeFixedStart().map(start -> tableId + start);
+    return options.describeFixedStart().map(start -> getTableId() + start);
   }
 
   /**
@@ -80,11 +84,15 @@ public final class AppendStream implements MicroBatchStream, SupportsTriggerAvai
   @Override
   public Offset deserializeOffset(String json) {
     StreamOffset offset = StreamOffset.parseJson(json);
+    String storedId =
+        offset.tableId == null ? identity.getInitialId(offset.incarnation) : offset.tableId;
     checkState(
-        offset.incarnation == incarnation
-            && (offset.tableId == null || offset.tableId.equals(tableId)),
+        identity.hasId(storedId),
         "This stream's checkpoint belongs to another table than %s, or that table was dropped and created again; use a new checkpoint location",
         table.getName());
+    if (!storedId.equals(tableId)) {
+      var unused = table.resumeReader(storedId, offset.version);
+    }
     // The first release stored a starting-version above the head as an offset.
     checkState(
         offset.version <= head.getVersion() || offset.tableId == null,
