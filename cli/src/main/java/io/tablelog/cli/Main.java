@@ -51,6 +51,7 @@ import io.tablelog.cli.table.RestoreCommand;
 import io.tablelog.cli.table.TablesCommand;
 import io.tablelog.cli.table.UpgradeCommand;
 import io.tablelog.cli.table.VerifyCommand;
+import io.tablelog.cli.table.WritersCommand;
 import io.tablelog.core.unit.Units;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
@@ -118,6 +119,7 @@ public final class Main implements Invocation {
           HistoryCommand.class,
           ChangesCommand.class,
           LogCommand.class,
+          WritersCommand.class,
           LeasesCommand.class,
           AlterCommand.class,
           RestoreCommand.class,

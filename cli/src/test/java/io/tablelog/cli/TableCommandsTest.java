@@ -8,6 +8,7 @@ import io.tablelog.client.BatchGroups;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.GroupedBatch;
+import io.tablelog.client.Table;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -134,6 +135,36 @@ class TableCommandsTest {
   }
 
   @Test
+  void showsEachWritersLastBatchAndCommits() {
+    try (Catalog catalog = Catalog.openWarehouse(directory.resolve("warehouse").toString())) {
+      Table table = catalog.loadTable("t");
+      for (int batchNumber = 1; batchNumber <= 300; batchNumber++) {
+        try (Append append = table.beginAppend()) {
+          append.commitBatch(BatchId.of(batchNumber % 20 == 1 ? "slow" : "fast", batchNumber));
+        }
+      }
+    }
+
+    JsonNode slowWriter = runner.runJson("writers", "t").get(2);
+    assertThat(slowWriter.get("writer_id").asText()).isEqualTo("slow");
+    assertThat(slowWriter.get("batch").asLong()).isEqualTo(281);
+    assertThat(slowWriter.get("version").asLong()).isEqualTo(284);
+    JsonNode commits = runner.runJson("history", "t", "--writer-id", "slow");
+    assertThat(commits.findValues("batch"))
+        .extracting(JsonNode::asInt)
+        .isSorted()
+        .hasSize(15)
+        .startsWith(1);
+    assertThat(slowWriter.get("timestamp")).isEqualTo(commits.at("/14/timestamp"));
+    assertThat(
+            runner
+                .runJson("history", "t", "--writer-id", "slow", "--to", "283", "--limit", "2")
+                .findValuesAsText("batch"))
+        .containsExactly("241", "261");
+    assertThat(runner.runJson("history", "t", "--writer-id", "absent")).isEmpty();
+  }
+
+  @Test
   void showsTheMembersOfAGroup() {
     try (Catalog catalog = Catalog.openWarehouse(directory.resolve("warehouse").toString());
         Append append = catalog.loadTable("t").beginAppend()) {
@@ -151,6 +182,11 @@ class TableCommandsTest {
     assertThat(runner.runJson("history", "t").get(2).has("members")).isFalse();
     assertThat(runner.runText("log", "show", "t", "4")).contains("stream", "offsets 0-9", "other");
     assertThat(runner.runJson("log", "show", "t", "4").get("members")).hasSize(2);
+    assertThat(runner.runJson("history", "t", "--writer-id", "other").findValuesAsText("version"))
+        .containsExactly("4");
+    assertThat(runner.runJson("writers", "t").findValuesAsText("writer_id"))
+        .containsExactly("loader", "other", "stream");
+    assertThat(runner.runJson("writers", "t").at("/2/source_id").asText()).isEqualTo("offsets 0-9");
     runner.runText("verify", "t");
   }
 

@@ -210,6 +210,10 @@ public final class AsyncTable {
     return Failures.callTranslated(() -> new BatchHistory(session).listWriterIds(prefix));
   }
 
+  public CompletableFuture<List<WriterInfo>> listWriters() {
+    return Failures.callTranslated(() -> new BatchHistory(session).listWriters());
+  }
+
   public CompletableFuture<OptionalLong> findUndoingRestore(long version) {
     return Failures.callTranslated(() -> RestoreHistory.findUndoingRestore(session, version));
   }

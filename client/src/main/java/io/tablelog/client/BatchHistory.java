@@ -3,6 +3,7 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import io.tablelog.core.batch.SourceIds;
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
@@ -14,6 +15,7 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.message.TimestampedEntry;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.TableService;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -34,6 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 final class BatchHistory {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchHistory.class);
+  private static final int LOOKUP_CONCURRENCY = 32;
 
   private final TableSession session;
 
@@ -91,6 +94,20 @@ final class BatchHistory {
         .thenApply(
             writerIds ->
                 writerIds.stream().filter(writerId -> !BatchId.isGenerated(writerId)).toList());
+  }
+
+  CompletableFuture<List<WriterInfo>> listWriters() {
+    return listWriterIds("")
+        .thenCompose(
+            writerIds ->
+                Futures.mapConcurrently(
+                    Lists.reverse(writerIds), LOOKUP_CONCURRENCY, this::describeWriter));
+  }
+
+  private CompletableFuture<WriterInfo> describeWriter(String writerId) {
+    return findLastBatch(writerId)
+        .thenApply(Optional::orElseThrow)
+        .thenCompose(last -> readCommitTime(last).thenApply(time -> new WriterInfo(last, time)));
   }
 
   private CompletableFuture<List<String>> collectWriterIds(

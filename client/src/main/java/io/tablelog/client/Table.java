@@ -260,6 +260,11 @@ public final class Table {
     return Blocking.awaitResult(table.listWriterIds(prefix));
   }
 
+  /** Returns the last batch of each writer id that is not generated, in ascending order of ids. */
+  public List<WriterInfo> listWriters() {
+    return Blocking.awaitResult(table.listWriters());
+  }
+
   /**
    * Returns the version of the restore that undid the commit in {@code version}, unless a later
    * restore brought that commit back. The batch of an undone commit is still a duplicate. If {@code

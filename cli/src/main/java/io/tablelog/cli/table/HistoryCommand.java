@@ -3,10 +3,12 @@ package io.tablelog.cli.table;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
+import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
-import java.util.Collections;
-import java.util.Iterator;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -21,6 +23,8 @@ import picocli.CommandLine.Option;
       "  tablelog history tags --from 100 --to 200 --json"
     })
 public final class HistoryCommand extends TableCommand {
+  private static final long FIRST_RANGE_SIZE = 256;
+
   @Option(
       names = "--from",
       paramLabel = "N",
@@ -35,6 +39,12 @@ public final class HistoryCommand extends TableCommand {
       paramLabel = "N",
       description = "Show only the newest N of these commits.")
   private long limit = Long.MAX_VALUE;
+
+  @Option(
+      names = "--writer-id",
+      paramLabel = "ID",
+      description = "Show only the commits that contain a batch of this writer.")
+  private @Nullable String writerId;
 
   @Override
   protected void validateArguments() {
@@ -51,15 +61,48 @@ public final class HistoryCommand extends TableCommand {
     Snapshot head = table.getSnapshot();
     long throughVersion = Math.min(lastVersion, head.getVersion());
     long afterVersion =
-        Math.max(
-            Math.max(Objects.requireNonNullElse(firstVersion, 0L), head.getIncarnation()) - 1,
-            throughVersion - limit);
-    Iterator<CommitView> commits =
-        afterVersion >= throughVersion
-            ? Collections.emptyIterator()
-            : Iterators.transform(
-                table.readHistory(afterVersion, throughVersion).iterator(),
-                CommitView::describeEntry);
-    printItems(commits, CommitView.HEADER, CommitView::toCells);
+        Math.max(Objects.requireNonNullElse(firstVersion, 0L), head.getIncarnation()) - 1;
+    Iterable<HistoryEntry> commits =
+        writerId == null
+            ? readCommits(table, Math.max(afterVersion, throughVersion - limit), throughVersion)
+            : findWriterCommits(table, writerId, afterVersion, throughVersion);
+    printItems(
+        Iterators.transform(commits.iterator(), CommitView::describeEntry),
+        CommitView.HEADER,
+        CommitView::toCells);
+  }
+
+  /** Reads backward in ranges of doubling size, so that a small limit reads little of the log. */
+  private List<HistoryEntry> findWriterCommits(
+      Table table, String writerId, long afterVersion, long throughVersion) {
+    List<HistoryEntry> commits = new ArrayList<>();
+    if (table.findLastBatch(writerId).isEmpty()) {
+      return commits;
+    }
+    long endVersion = throughVersion;
+    long rangeSize = FIRST_RANGE_SIZE;
+    while (endVersion > afterVersion && commits.size() < limit) {
+      long startVersion = Math.max(afterVersion, endVersion - rangeSize);
+      commits.addAll(
+          0,
+          Streams.stream(table.readHistory(startVersion, endVersion))
+              .filter(commit -> hasBatchOf(commit, writerId))
+              .toList());
+      endVersion = startVersion;
+      rangeSize *= 2;
+    }
+    return commits.subList((int) Math.max(0, commits.size() - limit), commits.size());
+  }
+
+  private static boolean hasBatchOf(HistoryEntry commit, String writerId) {
+    return commit.batch().writerId().equals(writerId)
+        || commit.members().stream().anyMatch(member -> member.batch().writerId().equals(writerId));
+  }
+
+  private static Iterable<HistoryEntry> readCommits(
+      Table table, long afterVersion, long throughVersion) {
+    return afterVersion >= throughVersion
+        ? List.of()
+        : table.readHistory(afterVersion, throughVersion);
   }
 }
