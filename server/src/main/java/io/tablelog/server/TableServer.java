@@ -40,6 +40,7 @@ import io.tablelog.server.sequencing.ChildSequencer;
 import io.tablelog.server.sequencing.RemoteSequencer;
 import io.tablelog.server.sequencing.SequencerEndpoint;
 import io.tablelog.server.status.StatusEndpoint;
+import io.tablelog.server.status.WritersEndpoint;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.s3.ObjectStores;
 import java.io.IOException;
@@ -150,7 +151,8 @@ public final class TableServer implements AutoCloseable {
     closeSteps.push(standby::close);
     closeSteps.push(ActivityPublisher.startPublishing(pool, scheduler, address, metrics)::close);
     http.addDefaultEndpoint(
-        "", new StatusEndpoint(pool, metrics, address, getMembers(), startCleanup()));
+        "", new StatusEndpoint(pool, metrics, address, getMembers(), peers, startCleanup()));
+    http.addEndpoint(WritersEndpoint.PATH, new WritersEndpoint(gate, store, scheduler));
     startIcebergCatalog(peers, gate);
     WorkerProcess children =
         new WorkerProcess(

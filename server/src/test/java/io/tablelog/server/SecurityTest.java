@@ -426,6 +426,12 @@ class SecurityTest extends ServerFixture {
                   .body())
           .contains("salaries");
     }
+    assertThat(fetchAs("/writers.json?table=salaries", "Bearer dashboard-secret").statusCode())
+        .isEqualTo(403);
+    assertThat(fetchAs("/status.json", "Bearer admin-secret").body())
+        .contains("\"principal\":\"dashboard\",\"writer_id\":\"\",\"reason\":\"denied\"");
+    assertThat(fetchAs("/status.json", "Bearer dashboard-secret").body())
+        .doesNotContain("salaries");
     assertThat(fetchAs("/", "none").statusCode()).isEqualTo(401);
     assertThat(fetchAs("/readyz", "none").statusCode()).isEqualTo(200);
   }

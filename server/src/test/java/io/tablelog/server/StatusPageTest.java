@@ -69,6 +69,70 @@ class StatusPageTest extends ServerFixture {
   }
 
   @Test
+  void reportsFailingWritesWhileReadsSucceed() throws Exception {
+    AtomicBoolean rejectsWrites = new AtomicBoolean();
+    TableServer server =
+        startServer(
+            configureServer()
+                .setObjectStore(
+                    injectFailure(
+                        (method, key) -> rejectsWrites.get() && method.equals("putObject"),
+                        new StorageException("SlowDown", true))));
+
+    rejectsWrites.set(true);
+    assertThat(fetchStatus(server).path("storage_writable").asText()).isEqualTo("false");
+    rejectsWrites.set(false);
+    waitUntil(() -> fetchPath(server, "/status.json").body().contains("\"storage_writable\":true"));
+  }
+
+  @Test
+  void marksAStoppedMember() throws Exception {
+    TableServer first = startServer(configureServer().setRegistersAddress(true));
+    TableServer second = startServer(configureServer().setRegistersAddress(true));
+    String member = "\"address\":\"" + first.getAddress() + "\",\"ready\":";
+    waitUntil(() -> fetchPath(second, "/status.json").body().contains(member + "true"));
+
+    first.close();
+
+    assertThat(fetchPath(second, "/status.json").body()).contains(member + "false");
+  }
+
+  @Test
+  void listsTheWritersThatCommitThroughOtherProcesses() throws Exception {
+    TableServer server = startServer(configureServer());
+    Table table =
+        closeLater(configureClient().setDirectFallback(true).build())
+            .createTable(TABLE, DEFINITION);
+    appendBatch(table, "first", Long.MAX_VALUE);
+    appendBatch(table, "second", 7);
+    long version = appendBatch(table, "second", 8).version();
+
+    JsonNode writers =
+        new ObjectMapper().readTree(fetchPath(server, "/writers.json?table=" + TABLE).body());
+
+    assertThat(writers.findValuesAsText("writer_id")).containsExactly("first", "second");
+    assertThat(writers.findValuesAsText("batch")).containsExactly("9223372036854775807", "8");
+    assertThat(writers.at("/1/version").asLong()).isEqualTo(version);
+    assertThat(fetchPath(server, "/writers.json?table=absent").statusCode()).isEqualTo(404);
+    assertThat(fetchPath(server, "/writers.json").statusCode()).isEqualTo(400);
+  }
+
+  @Test
+  void keepsOneJobsRefusalBesideManyOfAnother() throws Exception {
+    TableServer server = startServer(configureServer());
+    Table table = openClient(server).createTable(TABLE, DEFINITION);
+    provokeConflict(table, "quiet", 1);
+    for (int batchNumber = 2; batchNumber <= 21; batchNumber++) {
+      provokeConflict(table, "noisy", batchNumber);
+    }
+
+    JsonNode refusals = fetchStatus(server).get("refusals");
+
+    assertThat(refusals.findValuesAsText("writer_id")).containsExactly("noisy", "quiet");
+    assertThat(refusals.findValuesAsText("count")).containsExactly("20", "1");
+  }
+
+  @Test
   void showsTablesConflictsAndLeasesAsText() throws Exception {
     Optional<Path> browser =
         Stream.of(System.getenv("PATH").split(File.pathSeparator))
@@ -81,20 +145,25 @@ class StatusPageTest extends ServerFixture {
     Table table =
         closeLater(configureClient(server.getAddress()).setOwner("<b>owner</b>").build())
             .createTable(TABLE, DEFINITION);
-    try (Transaction merge = table.beginTransaction()) {
-      merge.recordRead(Predicates.equal("tag", "a"));
-      appendBatch(table, "stream", 1);
-      assertThatThrownBy(() -> merge.commitBatch(BatchId.of("<i>merge</i>", 1)))
-          .isInstanceOf(CommitConflictException.class);
-    }
+    provokeConflict(table, "<i>merge</i>", 1);
     assertThat(renderPage(browser.get(), server.getHttpUri()))
         .contains(
             ">tags</td>",
             ">conflict</td>",
+            ">Last batch</th>",
             "&lt;b&gt;owner&lt;/b&gt;",
             "&lt;i&gt;merge&lt;/i&gt;",
             "Members: " + server.getAddress())
         .doesNotContain("<b>", "<i>", "out of date");
+  }
+
+  private static void provokeConflict(Table table, String writerId, long batchNumber) {
+    try (Transaction merge = table.beginTransaction()) {
+      merge.recordRead(Predicates.equal("tag", "a"));
+      appendBatch(table, "stream", batchNumber);
+      assertThatThrownBy(() -> merge.commitBatch(BatchId.of(writerId, batchNumber)))
+          .isInstanceOf(CommitConflictException.class);
+    }
   }
 
   private String renderPage(Path browser, URI uri) throws Exception {

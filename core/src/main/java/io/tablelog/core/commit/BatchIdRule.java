@@ -6,8 +6,9 @@ import io.tablelog.core.format.TableHeaderOrBuilder;
 import io.tablelog.core.schema.TableProperties;
 
 /** Enforces the table property {@link TableProperties#REQUIRE_BATCH_ID}. */
-final class BatchIdRule {
-  private static final String GENERATED_PREFIX = "tablelog:";
+public final class BatchIdRule {
+  /** Starts each writer id that a client generates. */
+  public static final String GENERATED_PREFIX = "tablelog:";
 
   private BatchIdRule() {}
 

@@ -19,7 +19,9 @@ import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.protocol.BatchRequest;
 import io.tablelog.protocol.BatchResponse;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -30,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -95,10 +98,12 @@ public final class ServerMetrics {
           .classicLinearUpperBounds(0.025, 0.025, 24)
           .register(registry);
   private final HoldTimer holdTimer;
+  private final RecentRefusals refusals;
 
   public ServerMetrics(Scheduler scheduler) {
     this.scheduler = scheduler;
     this.holdTimer = new HoldTimer(scheduler, this::recordHold);
+    this.refusals = new RecentRefusals(scheduler::getWallTime);
     JvmMemoryMetrics.builder().register(registry);
     JvmGarbageCollectorMetrics.builder().register(registry);
   }
@@ -145,7 +150,8 @@ public final class ServerMetrics {
     failures.labelValues(method, Ascii.toLowerCase(code.name())).inc();
   }
 
-  public void recordBatch(BatchResponse response, long latencyNanos) {
+  public void recordBatch(
+      Caller caller, BatchRequest request, BatchResponse response, long latencyNanos) {
     String outcome =
         response.hasResult()
             ? (response.getResult().getDuplicate() ? "duplicate" : "committed")
@@ -153,6 +159,25 @@ public final class ServerMetrics {
     batches.labelValues(outcome).inc();
     if (response.hasResult()) {
       recordAnswer("batch", latencyNanos);
+    }
+    String message =
+        switch (response.getOutcomeCase()) {
+          case REFUSAL -> response.getRefusal().getMessage();
+          case OPERATION_MISMATCH -> response.getOperationMismatch().getMessage();
+          case INVALID -> response.getInvalid();
+          case DENIED -> response.getDenied();
+          case FAILURE -> response.getFailure();
+          default -> "";
+        };
+    if (!message.isEmpty()) {
+      refusals.recordRefusal(
+          request.getTable(),
+          caller.principal(),
+          request.getMember().getWriterId(),
+          response.hasRefusal()
+              ? Ascii.toLowerCase(response.getRefusal().getReason().name())
+              : outcome,
+          message);
     }
   }
 
@@ -181,6 +206,14 @@ public final class ServerMetrics {
 
   private void recordEntry(String table, Entry entry, CommitResponse response, long latencyNanos) {
     Refusal refusal = response.getRefusal();
+    if (response.hasRefusal()) {
+      refusals.recordRefusal(
+          table,
+          entry.getPrincipal(),
+          entry.getBatch().getWriterId(),
+          Ascii.toLowerCase(refusal.getReason().name()),
+          refusal.getMessage());
+    }
     if (refusal.getReason() == Refusal.Reason.TABLE_DROPPED) {
       return;
     }
@@ -196,8 +229,6 @@ public final class ServerMetrics {
     if (response.hasAccepted() && !response.getAccepted().getDuplicate()) {
       getStatistics(table).recordCommit(latencyNanos);
     } else if (response.hasRefusal()) {
-      getStatistics(table)
-          .recordRefusal(outcome, entry.getBatch().getWriterId(), refusal.getMessage());
       LOG.atInfo()
           .addKeyValue(TABLE_LABEL, table)
           .addKeyValue("principal", entry.getPrincipal())
@@ -205,6 +236,19 @@ public final class ServerMetrics {
           .addKeyValue("version", refusal.getVersion())
           .log("Refused a commit");
     }
+  }
+
+  public RecentRefusals getRefusals() {
+    return refusals;
+  }
+
+  /** Returns the values of the table gauge {@code name}, or none if this server lacks it. */
+  public Map<String, Double> readTableGauge(String name) {
+    return registry.scrape(name::equals).stream()
+        .flatMap(snapshot -> ((GaugeSnapshot) snapshot).getDataPoints().stream())
+        .collect(
+            Collectors.toMap(
+                series -> series.getLabels().get(TABLE_LABEL), series -> series.getValue()));
   }
 
   public TableStatistics getStatistics(String table) {

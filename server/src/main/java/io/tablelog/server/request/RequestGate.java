@@ -31,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -100,11 +101,12 @@ public final class RequestGate {
   public CompletableFuture<Authorization> authorizeCaller(
       Caller caller, String directory, Right right) {
     return Futures.callOperation(
-        () -> {
-          checkDirectory(directory);
-          checkRate(caller);
-          return access.authorizeCaller(caller, directory, right);
-        });
+            () -> {
+              checkDirectory(directory);
+              checkRate(caller);
+              return access.authorizeCaller(caller, directory, right);
+            })
+        .whenComplete((authorization, failure) -> recordDenial(caller, directory, failure));
   }
 
   /** See {@link TableAccess#isOutdated}. */
@@ -115,8 +117,24 @@ public final class RequestGate {
   /** Like {@link #authorizeCaller} without I/O, so it may miss a rename. */
   public void checkAdmission(Caller caller, String directory, Right right) {
     checkDirectory(directory);
-    caller.checkRight(access.getKnownName(directory), right);
+    try {
+      caller.checkRight(access.getKnownName(directory), right);
+    } catch (ServiceException failure) {
+      recordDenial(caller, directory, failure);
+      throw failure;
+    }
     checkRate(caller);
+  }
+
+  private void recordDenial(Caller caller, String directory, @Nullable Throwable failure) {
+    if (failure != null
+        && Futures.unwrapFailure(failure) instanceof ServiceException denial
+        && denial.getCode() == Code.PERMISSION_DENIED) {
+      metrics
+          .getRefusals()
+          .recordRefusal(
+              directory, caller.principal(), "", "denied", String.valueOf(denial.getMessage()));
+    }
   }
 
   private void checkDirectory(String table) {
@@ -255,6 +273,7 @@ public final class RequestGate {
           .handle(
               (response, failure) -> {
                 if (failure != null) {
+                  recordDenial(caller, request.getTable(), failure);
                   throw reportFailure(request.getMethodName(), failure);
                 }
                 metrics.recordAnswer(request.getMethodName(), scheduler.getNanoTime() - startNanos);

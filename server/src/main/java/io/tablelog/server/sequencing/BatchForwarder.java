@@ -64,7 +64,8 @@ public final class BatchForwarder {
                         ? known.getCode()
                         : ServiceException.Code.INTERNAL);
               } else if (request.getKind() != BatchRequest.Kind.WARM_UP) {
-                metrics.recordBatch(response, scheduler.getNanoTime() - startNanos);
+                metrics.recordBatch(
+                    caller, request, response, scheduler.getNanoTime() - startNanos);
               }
             });
   }

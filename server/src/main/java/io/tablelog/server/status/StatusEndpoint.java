@@ -9,6 +9,7 @@ import io.tablelog.core.engine.TableAccess;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.routing.ServerConnection;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.Right;
@@ -16,6 +17,7 @@ import io.tablelog.core.state.TableState;
 import io.tablelog.server.http.HttpEndpoint;
 import io.tablelog.server.http.HttpRequest;
 import io.tablelog.server.http.HttpResponse;
+import io.tablelog.server.metrics.RecentRefusals.RecentRefusal;
 import io.tablelog.server.metrics.ServerMetrics;
 import io.tablelog.server.metrics.TableStatistics;
 import io.tablelog.server.request.Readiness;
@@ -30,6 +32,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +46,15 @@ public final class StatusEndpoint implements HttpEndpoint {
 
   /** The body of {@code /status.json}. */
   public record ServerStatus(
-      String address, List<String> members, boolean storageReachable, List<TableStatus> tables) {}
+      String address,
+      List<MemberStatus> members,
+      boolean storageReachable,
+      boolean storageWritable,
+      List<TableStatus> tables,
+      List<RecentRefusal> refusals) {}
+
+  /** One server. {@code ready} is null if this server may not call it. */
+  public record MemberStatus(String address, @Nullable Boolean ready) {}
 
   /**
    * One loaded table.
@@ -52,6 +63,7 @@ public final class StatusEndpoint implements HttpEndpoint {
    * @param committer the server that wrote the last log object, or empty for a direct writer
    * @param checkpointLag the log objects after the newest checkpoint
    * @param cleanupLagSeconds null unless this server cleans the table
+   * @param duePartitionCount the partitions that await this server's maintenance worker
    * @param leases the least recently renewed
    */
   public record TableStatus(
@@ -63,6 +75,7 @@ public final class StatusEndpoint implements HttpEndpoint {
       TableStatistics.Summary commits,
       long checkpointLag,
       @Nullable Double cleanupLagSeconds,
+      @Nullable Double duePartitionCount,
       long oldestRetainedVersion,
       int leaseCount,
       List<LeaseStatus> leases) {}
@@ -71,6 +84,8 @@ public final class StatusEndpoint implements HttpEndpoint {
   public record LeaseStatus(
       long id,
       String owner,
+      String writerId,
+      String host,
       long renewedTimestampMs,
       @Nullable Long pinnedVersion,
       boolean marked) {}
@@ -79,6 +94,7 @@ public final class StatusEndpoint implements HttpEndpoint {
   private final ServerMetrics metrics;
   private final String address;
   private final Collection<String> members;
+  private final Map<String, ? extends ServerConnection> peers;
   private final Supplier<Map<String, Double>> cleanupLagSeconds;
 
   /** Also registers the gauges of the loaded tables. */
@@ -87,11 +103,13 @@ public final class StatusEndpoint implements HttpEndpoint {
       ServerMetrics metrics,
       String address,
       Collection<String> members,
+      Map<String, ? extends ServerConnection> peers,
       Supplier<Map<String, Double>> cleanupLagSeconds) {
     this.pool = pool;
     this.metrics = metrics;
     this.address = address;
     this.members = members;
+    this.peers = peers;
     this.cleanupLagSeconds = cleanupLagSeconds;
     addStateGauge(
         "tablelog_table_version",
@@ -162,38 +180,63 @@ public final class StatusEndpoint implements HttpEndpoint {
   }
 
   private CompletableFuture<ServerStatus> describeServer(Caller caller) {
+    Predicate<String> isVisible =
+        table -> caller.hasRight(new TableAccess(pool).getKnownName(table), Right.READ);
     Map<String, Double> cleanupLags = cleanupLagSeconds.get();
-    CompletableFuture<Boolean> reachesStorage =
+    Map<String, Double> dueCounts = metrics.readTableGauge("tablelog_compaction_due_partitions");
+    CompletableFuture<Boolean> readsStorage =
         succeedsInTime(pool.getStore().getObject(Readiness.PROBE_KEY));
-    List<CompletableFuture<Optional<TableStatus>>> tables =
-        pool.listEngines().stream()
-            .filter(
-                engine ->
-                    engine.findState().isPresent()
-                        && caller.hasRight(
-                            new TableAccess(pool).getKnownName(engine.getName()), Right.READ))
-            .sorted(Comparator.comparing(TableEngine::getName))
-            .map(engine -> confirmTable(engine, cleanupLags.get(engine.getName())))
-            .toList();
-    return reachesStorage.thenCombine(
-        Futures.collectResults(tables),
-        (isReachable, statuses) ->
-            new ServerStatus(
-                address,
-                List.copyOf(members),
-                isReachable,
-                statuses.stream().flatMap(Optional::stream).toList()));
+    CompletableFuture<Boolean> writesStorage =
+        succeedsInTime(pool.getStore().putObject(Readiness.PROBE_KEY, new byte[1]));
+    CompletableFuture<List<MemberStatus>> memberStatuses =
+        Futures.collectResults(members.stream().map(this::pingMember).toList());
+    CompletableFuture<List<Optional<TableStatus>>> tables =
+        Futures.collectResults(
+            pool.listEngines().stream()
+                .filter(
+                    engine -> engine.findState().isPresent() && isVisible.test(engine.getName()))
+                .sorted(Comparator.comparing(TableEngine::getName))
+                .map(engine -> confirmTable(engine, cleanupLags, dueCounts))
+                .toList());
+    return CompletableFuture.allOf(readsStorage, writesStorage, memberStatuses, tables)
+        .thenApply(
+            unused ->
+                new ServerStatus(
+                    address,
+                    memberStatuses.join(),
+                    readsStorage.join(),
+                    writesStorage.join(),
+                    tables.join().stream().flatMap(Optional::stream).toList(),
+                    metrics.getRefusals().listRefusals().stream()
+                        .filter(refusal -> isVisible.test(refusal.table()))
+                        .toList()));
+  }
+
+  private CompletableFuture<MemberStatus> pingMember(String member) {
+    ServerConnection peer = peers.get(member);
+    return peer == null
+        ? completedFuture(new MemberStatus(member, member.equals(address) ? Boolean.TRUE : null))
+        : succeedsInTime(peer.pingServer(CONFIRMATION_TIMEOUT))
+            .thenApply(isReady -> new MemberStatus(member, isReady));
   }
 
   private CompletableFuture<Optional<TableStatus>> confirmTable(
-      TableEngine engine, @Nullable Double cleanupLag) {
+      TableEngine engine, Map<String, Double> cleanupLags, Map<String, Double> dueCounts) {
+    String name = engine.getName();
     return succeedsInTime(engine.refreshHead())
         .thenApply(
             isConfirmed ->
                 engine
                     .findState()
                     .filter(state -> state.getHeader().hasDefinition())
-                    .map(state -> describeTable(engine.getName(), isConfirmed, state, cleanupLag)));
+                    .map(
+                        state ->
+                            describeTable(
+                                name,
+                                isConfirmed,
+                                state,
+                                cleanupLags.get(name),
+                                dueCounts.get(name))));
   }
 
   private static CompletableFuture<Boolean> succeedsInTime(CompletableFuture<?> operation) {
@@ -203,7 +246,11 @@ public final class StatusEndpoint implements HttpEndpoint {
   }
 
   private TableStatus describeTable(
-      String name, boolean isConfirmed, TableState state, @Nullable Double cleanupLag) {
+      String name,
+      boolean isConfirmed,
+      TableState state,
+      @Nullable Double cleanupLag,
+      @Nullable Double duePartitionCount) {
     List<LeaseStatus> leases =
         state.getLeases().values().stream()
             .sorted(Comparator.comparingLong(Lease::getRenewedSequence))
@@ -213,6 +260,8 @@ public final class StatusEndpoint implements HttpEndpoint {
                     new LeaseStatus(
                         lease.getId(),
                         lease.getOwner(),
+                        lease.getHolder().getWriterId(),
+                        lease.getHolder().getHost(),
                         lease.getRenewedTimestampMs(),
                         lease.hasPinnedVersion() ? lease.getPinnedVersion() : null,
                         lease.getMarkedSequence() != 0))
@@ -227,6 +276,7 @@ public final class StatusEndpoint implements HttpEndpoint {
         metrics.getStatistics(name).summarizeStatistics(),
         computeCheckpointLag(state),
         cleanupLag,
+        duePartitionCount,
         Math.max(header.getIncarnation(), header.getRetention().getVersion()),
         state.getLeases().size(),
         leases);

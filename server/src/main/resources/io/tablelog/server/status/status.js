@@ -2,10 +2,21 @@
 
 const REFRESH_INTERVAL_MS = 2000;
 const FETCH_TIMEOUT_MS = 5000;
-const MAX_REFUSAL_COUNT = 50;
+const WRITER_REFRESH_INTERVAL_MS = 10000;
+const MAX_WRITER_COUNT = 2000;
+const MAX_SAMPLE_COUNT = 150;
+
+// For each table, its recent versions, rates and latencies.
+const samplesByTable = new Map();
+const readyMembers = new Map();
+const tableSelector = document.getElementById("selected-table");
 
 const formatTime = (timestampMs) => new Date(timestampMs).toISOString().slice(0, 19).replace("T", " ");
 const createTextColumn = (title, getText) => ({ title, getText, className: "" });
+const createTimeColumn = (title, getTimestampMs) => ({ title, getText: (row) => formatTime(getTimestampMs(row)), className: "time" });
+// Ids have no digit separators, so that they can be pasted into a command.
+const createIdColumn = (title, getId) => ({ title, getText: (row) => String(getId(row) ?? "–"), className: "number" });
+const describeMember = (address) => (readyMembers.get(address) === false ? `${address} (not ready)` : address);
 const createNumberColumn = (title, getNumber, maximumFractionDigits = 0) => ({
   title,
   getText: (row) => getNumber(row)?.toLocaleString("en-US", { maximumFractionDigits }) ?? "–",
@@ -14,32 +25,44 @@ const createNumberColumn = (title, getNumber, maximumFractionDigits = 0) => ({
 
 const TABLE_COLUMNS = [
   createTextColumn("Table", (table) => (table.confirmed ? table.name : `${table.name} (unconfirmed)`)),
-  createTextColumn("Committer", (table) => table.committer || "direct writer"),
-  createNumberColumn("Version", (table) => table.version),
-  createNumberColumn("Oldest retained", (table) => table.oldest_retained_version),
+  createTextColumn("Last committer", (table) => describeMember(table.committer) || "direct writer"),
+  createIdColumn("Version", (table) => table.version),
+  createIdColumn("Oldest retained", (table) => table.oldest_retained_version),
   createNumberColumn("Files", (table) => table.file_count),
-  createNumberColumn("Commits/s on this server", (table) => table.commits.commits_per_second, 1),
-  createNumberColumn("p50 ms", (table) => table.commits.commit_p50_ms || null, 1),
-  createNumberColumn("p99 ms", (table) => table.commits.commit_p99_ms || null, 1),
+  createNumberColumn("Versions/s", (table) => samplesByTable.get(table.name).at(-1).versionRate, 1),
+  createNumberColumn("p50 ms on this server", (table) => table.commits.commit_p50_ms || null, 1),
+  createNumberColumn("p99 ms on this server", (table) => table.commits.commit_p99_ms || null, 1),
   createNumberColumn("Leases", (table) => table.lease_count),
   createNumberColumn("Checkpoint lag (objects)", (table) => table.checkpoint_lag),
   createNumberColumn("Cleanup lag (s)", (table) => table.cleanup_lag_seconds),
+  createNumberColumn("Partitions to compact", (table) => table.due_partition_count),
+];
+
+const WRITER_COLUMNS = [
+  createTextColumn("Writer", (writer) => writer.writer_id),
+  createIdColumn("Last batch", (writer) => writer.batch),
+  createIdColumn("Version", (writer) => writer.version),
+  createNumberColumn("Age (s)", (writer) => writer.age_ms / 1000),
 ];
 
 const REFUSAL_COLUMNS = [
-  createTextColumn("Time (UTC)", (refusal) => formatTime(refusal.timestamp_ms)),
+  createTimeColumn("Time (UTC)", (refusal) => refusal.timestamp_ms),
   createTextColumn("Table", (refusal) => refusal.table),
   createTextColumn("Writer", (refusal) => refusal.writer_id),
+  createTextColumn("Principal", (refusal) => refusal.principal),
+  createNumberColumn("Count", (refusal) => refusal.count),
   createTextColumn("Reason", (refusal) => refusal.reason),
   createTextColumn("Cause", (refusal) => refusal.message),
 ];
 
 const LEASE_COLUMNS = [
   createTextColumn("Table", (lease) => lease.table),
-  createNumberColumn("Lease", (lease) => lease.id),
+  createIdColumn("Lease", (lease) => lease.id),
   createTextColumn("Owner", (lease) => lease.owner),
-  createTextColumn("Renewed (UTC)", (lease) => formatTime(lease.renewed_timestamp_ms)),
-  createNumberColumn("Pinned version", (lease) => lease.pinned_version),
+  createTextColumn("Writer", (lease) => lease.writer_id),
+  createTextColumn("Host", (lease) => lease.host),
+  createTimeColumn("Renewed (UTC)", (lease) => lease.renewed_timestamp_ms),
+  createIdColumn("Pinned version", (lease) => lease.pinned_version),
   createTextColumn("State", (lease) => (lease.marked ? "expiring" : "open") + (lease.confirmed ? "" : " (unconfirmed)")),
 ];
 
@@ -51,38 +74,96 @@ function appendRow(section, tagName, columns, getText) {
   }
 }
 
-function renderTable(containerId, columns, rows) {
+// An element that holds selected text is not replaced, so that the text can be copied.
+function replaceContent(elementId, ...content) {
+  const element = document.getElementById(elementId);
+  if (getSelection().isCollapsed || !getSelection().containsNode(element, true)) {
+    element.replaceChildren(...content);
+  }
+}
+
+function renderTable(containerId, columns, rows, totalCount = rows.length) {
   const table = document.createElement("table");
   appendRow(table.createTHead(), "th", columns, (column) => column.title);
   const body = table.createTBody();
   rows.forEach((row) => appendRow(body, "td", columns, (column) => column.getText(row)));
-  document.getElementById(containerId).replaceChildren(rows.length > 0 ? table : "None.");
+  const note = totalCount > rows.length ? `Showing ${rows.length} of ${totalCount}.` : "";
+  replaceContent(containerId, note, rows.length > 0 ? table : "None.");
+}
+
+// The rate comes from the log's versions, so it includes the commits of other processes.
+function recordSample(table) {
+  const samples = samplesByTable.get(table.name) ?? [];
+  const previous = samples.at(-1);
+  const timeMs = performance.now();
+  const versionRate = previous?.confirmed && table.confirmed ? ((table.version - previous.version) * 1000) / (timeMs - previous.timeMs) : null;
+  const latencyMs = table.commits.commits_per_second > 0 ? table.commits.commit_p99_ms : null;
+  samples.push({ timeMs, version: table.version, confirmed: table.confirmed, versionRate, latencyMs });
+  samplesByTable.set(table.name, samples.slice(-MAX_SAMPLE_COUNT));
+}
+
+function renderPlot(plotId, title, getValue) {
+  const values = (samplesByTable.get(tableSelector.value) ?? []).map(getValue);
+  const maximum = Math.max(0, ...values);
+  const formatPoint = (value, index) =>
+    value === null ? "" : `${values[index - 1] == null ? "M" : "L"}${MAX_SAMPLE_COUNT - values.length + index},${29 - (28 * value) / (maximum || 1)}`;
+  const plot = document.getElementById(plotId);
+  plot.firstChild.setAttribute("d", values.map(formatPoint).join(""));
+  plot.nextSibling.textContent = `${title} over the last ${MAX_SAMPLE_COUNT} refreshes, from 0 to ${maximum.toFixed(1)}`;
 }
 
 function renderStatus(status) {
-  const collectRows = (getRows) => status.tables.flatMap((table) => getRows(table).map((row) => ({ ...row, table: table.name, confirmed: table.confirmed })));
-  const refusals = collectRows((table) => table.commits.refusals).sort((left, right) => right.timestamp_ms - left.timestamp_ms);
-  const leases = collectRows((table) => table.leases).sort((left, right) => left.renewed_timestamp_ms - right.renewed_timestamp_ms);
-  document.getElementById("address").textContent = status.address;
-  document.getElementById("members").textContent = `Members: ${status.members.join(", ")}`;
+  const leases = status.tables.flatMap((table) => table.leases.map((lease) => ({ ...lease, table: table.name, confirmed: table.confirmed })));
+  leases.sort((left, right) => left.renewed_timestamp_ms - right.renewed_timestamp_ms);
+  const newTables = status.tables.filter((table) => !samplesByTable.has(table.name));
+  const hadSelection = tableSelector.value !== "";
+  tableSelector.append(...newTables.map((table) => new Option(table.name)));
+  status.tables.forEach(recordSample);
+  status.members.forEach((member) => readyMembers.set(member.address, member.ready));
+  replaceContent("address", status.address);
+  replaceContent("members", `Members: ${status.members.map((member) => describeMember(member.address)).join(", ")}`);
   renderTable("tables", TABLE_COLUMNS, status.tables);
-  renderTable("refusals", REFUSAL_COLUMNS, refusals.slice(0, MAX_REFUSAL_COUNT));
-  renderTable("leases", LEASE_COLUMNS, leases);
+  renderTable("refusals", REFUSAL_COLUMNS, status.refusals);
+  renderTable("leases", LEASE_COLUMNS, leases, status.tables.reduce((count, table) => count + table.lease_count, 0));
+  renderPlot("rate-plot", "Versions/s", (sample) => sample.versionRate);
+  renderPlot("latency-plot", "This server's commit p99 in ms", (sample) => sample.latencyMs);
+  if (!hadSelection) {
+    refreshWriters();
+  }
+}
+
+async function fetchJson(path, timeoutMs) {
+  // fetch rejects a URL that inherits credentials from the page's URL.
+  const url = new URL(path, location.origin + location.pathname);
+  const response = await fetch(url, { signal: AbortSignal.timeout(timeoutMs) });
+  if (!response.ok) {
+    throw new Error(`HTTP status ${response.status}`);
+  }
+  return response.json();
+}
+
+async function refreshWriters() {
+  const table = tableSelector.value;
+  try {
+    const writers = table ? await fetchJson(`writers.json?${new URLSearchParams({ table })}`, WRITER_REFRESH_INTERVAL_MS) : [];
+    writers.sort((left, right) => right.age_ms - left.age_ms);
+    if (table === tableSelector.value) {
+      renderTable("writers", WRITER_COLUMNS, writers.slice(0, MAX_WRITER_COUNT), writers.length);
+    }
+  } catch (failure) {
+    replaceContent("writers", `The writers cannot be listed: ${failure.message}`);
+  }
 }
 
 async function refreshStatus() {
   const error = document.getElementById("error");
   try {
-    // fetch rejects a URL that inherits credentials from the page's URL.
-    const url = new URL("status.json", location.origin + location.pathname);
-    const response = await fetch(url, { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
-    if (!response.ok) {
-      throw new Error(`HTTP status ${response.status}`);
-    }
-    const status = await response.json();
+    const status = await fetchJson("status.json", FETCH_TIMEOUT_MS);
     renderStatus(status);
-    error.textContent = "This server's storage requests fail or time out. The figures are the last that it has read.";
-    error.hidden = status.storage_reachable;
+    error.textContent = status.storage_reachable
+      ? "This server's writes to storage fail or time out, so it cannot commit."
+      : "This server's storage requests fail or time out. The figures are the last that it has read.";
+    error.hidden = status.storage_reachable && status.storage_writable;
   } catch (failure) {
     error.textContent = `The figures are out of date: ${failure.message}`;
     error.hidden = false;
@@ -90,4 +171,6 @@ async function refreshStatus() {
   setTimeout(refreshStatus, REFRESH_INTERVAL_MS);
 }
 
+tableSelector.addEventListener("change", refreshWriters);
+setInterval(refreshWriters, WRITER_REFRESH_INTERVAL_MS);
 refreshStatus();
