@@ -4,7 +4,8 @@
  *
  * Two sequencers each take any two batches, and try again without the members that failed. One copy
  * of any request may be decided at any time. Scenario 1 has upserts, which read the table, and
- * scenario 2 has blind appends.
+ * scenario 2 has blind appends. In scenario 3, upserts name no predecessor, and need only exceed
+ * their writer's highest number.
  */
 
 #ifndef BUG
@@ -19,6 +20,7 @@
 #define EARLIER_MEMBER_REFUSES 7
 #define LOOKUP_BEFORE_CLOSE 8
 #define STALE_GROUP_ACCEPTED 9
+#define LATE_BATCH_ACCEPTED 10
 
 #define BIT(index) (1 << (index))
 #define BATCH_COUNT 5
@@ -31,7 +33,8 @@
  * no predecessor. Only batch 2 has a lease.
  */
 #define ID(b) (b == 0 -> 1 : b)
-#define HAS_PREDECESSOR(b) (b < 4)
+#define HAS_PREDECESSOR(b) (b < 4 && SCENARIO != 3)
+#define HAS_UPPER_BOUND(b) (b < 4 && SCENARIO == 3)
 #define PREDECESSOR(b) (b < 2 -> NO_BATCH : 0)
 #define NUMBER(b) (b == NO_BATCH -> 0 : ID(b))
 #define LEASED_BATCH 2
@@ -66,7 +69,8 @@ hidden mtype outcome[2];
 
 inline check_predecessor(r) {
   if
-  :: !HAS_PREDECESSOR(b) -> skip
+  :: !HAS_PREDECESSOR(b) && !HAS_UPPER_BOUND(b) -> skip
+  :: HAS_UPPER_BOUND(b) && (NUMBER(last) < NUMBER(b) || BUG == LATE_BATCH_ACCEPTED) -> last = b
   :: HAS_PREDECESSOR(b) &&
      (last == PREDECESSOR(b) ||
       (BUG == PREDECESSOR_SOURCE_IGNORED && NUMBER(last) == NUMBER(PREDECESSOR(b))) ||
@@ -78,7 +82,9 @@ inline check_predecessor(r) {
   :: else ->
     if
     :: last != highest_batch && BUG != EARLIER_MEMBER_REFUSES -> outcome[i] = UNDECIDED
-    :: else -> outcome[i] = (NUMBER(last) < NUMBER(PREDECESSOR(b)) -> MISSING : REFUSED)
+    :: else ->
+      outcome[i] =
+        (HAS_PREDECESSOR(b) && NUMBER(last) < NUMBER(PREDECESSOR(b)) -> MISSING : REFUSED)
     fi
   fi
 }
@@ -105,6 +111,9 @@ inline commit_member() {
   :: HAS_PREDECESSOR(b) ->
     assert(highest_batch == PREDECESSOR(b));
     first_version = (b < 2 -> head : first_version);
+    highest_batch = b
+  :: HAS_UPPER_BOUND(b) ->
+    assert(NUMBER(highest_batch) < NUMBER(b));
     highest_batch = b
   :: else
   fi

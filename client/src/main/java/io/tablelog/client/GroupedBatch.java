@@ -1,6 +1,7 @@
 package io.tablelog.client;
 
 import io.tablelog.core.format.GroupMember;
+import io.tablelog.core.format.Predecessor;
 import io.tablelog.core.schema.Utf8Text;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,22 @@ public final class GroupedBatch {
   /** Commits only after {@code predecessor}, which may be an earlier member of the group. */
   public GroupedBatch withPredecessor(PreviousBatch predecessor) {
     return new GroupedBatch(proto.toBuilder().setPredecessor(predecessor.toProto()));
+  }
+
+  /**
+   * Commits only if the writer has no higher batch. That is implied by a predecessor, and generated
+   * batch ids have no order.
+   */
+  public GroupedBatch withIncreasingNumber() {
+    if (proto.hasPredecessor() || getBatch().isGenerated()) {
+      return this;
+    }
+    return new GroupedBatch(
+        proto.toBuilder()
+            .setPredecessor(
+                Predecessor.newBuilder()
+                    .setBatchNumber(proto.getBatchNumber() - 1)
+                    .setIsUpperBound(true)));
   }
 
   /**

@@ -1,6 +1,9 @@
 package io.tablelog.client;
 
-/** The writer's highest committed batch is not the {@link PreviousBatch} that the batch names. */
+/**
+ * The writer's highest committed batch is not the {@link PreviousBatch} that the batch names, or
+ * has a higher number than a change batch.
+ */
 public final class PredecessorException extends CommitRefusedException {
   private static final long serialVersionUID = 1;
 

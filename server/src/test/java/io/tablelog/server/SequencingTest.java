@@ -31,7 +31,6 @@ import io.tablelog.sequencer.ChangeBatch;
 import io.tablelog.sequencer.KeyedTable;
 import io.tablelog.server.access.TlsFiles;
 import io.tablelog.storage.ObjectInfo;
-import io.tablelog.testing.KnownBugs;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -173,9 +172,11 @@ class SequencingTest extends SequencingFixture {
     first.resumeUploads();
     waitForIdleSequencers(table);
 
-    List<Object> tags = readTags(table, 1);
-    assertThat(tags).hasSize(1);
-    KnownBugs.expectFailure("late-change-batch", () -> assertThat(tags).containsExactly("newer"));
+    assertThat(readTags(table, 1)).containsExactly("newer");
+    assertThat(table.findBatch(BatchId.of("a", 0))).isEmpty();
+    assertThatThrownBy(() -> upsertRow(table, "a", 0, ROW).join())
+        .hasCauseInstanceOf(PredecessorException.class)
+        .hasMessageContaining("could overwrite the changes of the committed batch 1");
   }
 
   @Test

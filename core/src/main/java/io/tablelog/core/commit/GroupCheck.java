@@ -182,7 +182,7 @@ final class GroupCheck {
           MigrationSources.findAdoptedBatch(
               key.toBuilder().setBatchNumber(position).build(), state.getHeader());
     }
-    if (highest != null) {
+    if (highest != null && !predecessor.getIsUpperBound()) {
       maxPredecessorVersion = Math.max(maxPredecessorVersion, highest.getVersion());
     }
     return Predecessors.checkPredecessor(key, predecessor, highest);

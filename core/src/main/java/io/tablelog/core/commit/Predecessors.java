@@ -15,6 +15,9 @@ final class Predecessors {
   /** {@code highest} is the highest batch of the writer of {@code key}, or null if it has none. */
   static @Nullable Refusal checkPredecessor(
       BatchKey key, Predecessor expected, @Nullable BatchRecord highest) {
+    if (expected.getIsUpperBound()) {
+      return checkUpperBound(key, expected.getBatchNumber(), highest);
+    }
     long highestNumber = highest == null ? -1 : highest.getKey().getBatchNumber();
     String highestSourceId = highest == null ? "" : highest.getSourceId();
     if (highestNumber == expected.getBatchNumber()
@@ -53,6 +56,22 @@ final class Predecessors {
             .toBuilder()
             .setVersion(predecessorVersion)
             .build();
+  }
+
+  private static @Nullable Refusal checkUpperBound(
+      BatchKey key, long maxNumber, @Nullable BatchRecord highest) {
+    if (highest == null || highest.getKey().getBatchNumber() <= maxNumber) {
+      return null;
+    }
+    return Refusals.createRefusal(
+            Reason.PREDECESSOR_MISMATCH,
+            "Batch %d of writerId=%s could overwrite the changes of the committed batch %d; nothing was committed. Use a higher batch number or another writer id",
+            key.getBatchNumber(),
+            key.getWriterId(),
+            highest.getKey().getBatchNumber())
+        .toBuilder()
+        .setVersion(highest.getVersion())
+        .build();
   }
 
   private static String describeBatch(long batchNumber, String sourceId) {

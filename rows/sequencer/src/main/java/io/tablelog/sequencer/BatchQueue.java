@@ -5,8 +5,10 @@ import io.tablelog.client.GroupedBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The batches that wait for a sequencer, in the order of their submission. Not thread-safe. */
@@ -25,12 +27,13 @@ final class BatchQueue {
   }
 
   /**
-   * Removes the first batch, and those after it that fit one group. A copy of a member stays for
-   * the next group, with its writer's later batches.
+   * Removes the first batch, and those after it that fit one group. A copy of a member, or a lower
+   * batch of its writer, stays for the next group, with that writer's later batches.
    */
   List<WaitingBatch> takeGroup() {
     List<WaitingBatch> group = new ArrayList<>();
     Set<BatchId> ids = new HashSet<>();
+    Map<String, Long> highestNumbers = new HashMap<>();
     Set<String> deferredWriters = new HashSet<>();
     Deque<WaitingBatch> deferred = new ArrayDeque<>();
     long changeCount = 0;
@@ -39,7 +42,11 @@ final class BatchQueue {
     while (!batches.isEmpty()) {
       WaitingBatch next = batches.element();
       BatchId id = next.member().getBatch();
-      if (!ids.add(id.withSourceId("")) || deferredWriters.contains(id.writerId())) {
+      boolean isLate =
+          !id.isGenerated()
+              && highestNumbers.merge(id.writerId(), id.batchNumber(), Math::max)
+                  > id.batchNumber();
+      if (isLate || !ids.add(id.withSourceId("")) || deferredWriters.contains(id.writerId())) {
         deferredWriters.add(id.writerId());
         deferred.push(batches.remove());
         continue;

@@ -59,6 +59,8 @@ public final class KeyedTable {
    * nothing changes and the result has the original version. Other batches may share that version.
    *
    * @throws IllegalArgumentException if the changes do not fit the table; nothing is committed
+   * @throws io.tablelog.client.PredecessorException if the writer has committed a higher batch
+   *     number, whose changes this batch could overwrite
    * @throws io.tablelog.client.CommitRefusedException if the commit did not happen
    * @throws io.tablelog.client.CommitOutcomeUnknownException if it may have happened: call again
    *     with the same {@code batch}
@@ -70,7 +72,7 @@ public final class KeyedTable {
 
   /**
    * Like the other form, but commits only directly after the writer's batch {@code previous}, so
-   * that a delayed batch cannot overwrite a later one.
+   * that no batch is skipped.
    *
    * @throws io.tablelog.client.PredecessorException if the writer's last batch is another one
    */

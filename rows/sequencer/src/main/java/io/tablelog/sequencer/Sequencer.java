@@ -99,7 +99,7 @@ public final class Sequencer implements AutoCloseable {
   public CompletableFuture<JobResult> submitBatch(ChangeBatch changes, GroupedBatch member) {
     WaitingBatch batch =
         new WaitingBatch(
-            requireNonNull(changes), requireNonNull(member), new CompletableFuture<>());
+            requireNonNull(changes), member.withIncreasingNumber(), new CompletableFuture<>());
     monitor.enter();
     try {
 

@@ -108,7 +108,8 @@ public final class ShardedCommit {
       transaction.removeFiles(edits.removed());
       transaction.addFiles(edits.added());
       try {
-        return sendCommit(previous == null ? member : member.withPredecessor(previous));
+        return sendCommit(
+            previous == null ? member.withIncreasingNumber() : member.withPredecessor(previous));
       } catch (CommitConflictException conflict) {
         if (roundCount == MAX_ROUND_COUNT) {
           throw conflict;

@@ -11,6 +11,7 @@ import io.tablelog.client.Catalog;
 import io.tablelog.client.CommitOutcomeUnknownException;
 import io.tablelog.client.Committed;
 import io.tablelog.client.GroupedBatch;
+import io.tablelog.client.PredecessorException;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.cleanup.CleanupOptions;
@@ -115,6 +116,46 @@ final class SequencerTest {
     assertThat(readTags(2)).containsExactly("other");
     commitChange(batch -> batch.addUpsert(Map.of("id", 1, "tag", "again", "seen", 30)));
     assertThat(readTags(1)).containsExactly("again");
+  }
+
+  @Test
+  void refusesABatchBelowTheWritersHighestNumber() {
+    createTable(null);
+    KeyedTable keyed = KeyedTable.of(table);
+    ChangeBatch older = createBatch(List.of(addUpsert(1, "older")));
+    Committed first = keyed.commitBatch(older, BatchId.of("a", 1));
+    var unused =
+        store.pauseAtUpload(() -> submitBatch(createBatch(List.of(addUpsert(-1, "first")))));
+    CompletableFuture<Committed> higher =
+        keyed.commitBatchAsync(
+            createBatch(List.of(addUpsert(1, "newer"))), BatchId.of("a", 8), null);
+    CompletableFuture<Committed> lower = keyed.commitBatchAsync(older, BatchId.of("a", 7), null);
+    store.resumeUploads();
+
+    assertThat(higher.join().duplicate()).isFalse();
+    assertThatThrownBy(lower::join).hasCauseInstanceOf(PredecessorException.class);
+    assertThat(table.writeCheckpoint()).isTrue();
+    try (Catalog other = Catalog.builder().setObjectStore(store.createStore()).build()) {
+      KeyedTable reopened = KeyedTable.of(other.loadTable("t"));
+      assertThatThrownBy(() -> reopened.commitBatch(older, BatchId.of("a", 0)))
+          .isInstanceOf(PredecessorException.class)
+          .hasMessageContainingAll("Batch 0 of writerId=a", "committed batch 8");
+      assertThat(reopened.commitBatch(older, BatchId.of("a", 1)).version())
+          .isEqualTo(first.version());
+    }
+    assertThat(readTags(1)).containsExactly("newer");
+  }
+
+  @Test
+  void acceptsGeneratedBatchIdsInAnyOrder() {
+    createTable(null);
+    BatchId lower = KeyedTable.generateBatchId();
+    KeyedTable keyed = KeyedTable.of(table);
+    keyed.commitWithoutBatchId(createBatch(List.of(addUpsert(1, "a"))));
+
+    keyed.commitBatch(createBatch(List.of(addUpsert(1, "b"))), lower);
+
+    assertThat(readTags(1)).containsExactly("b");
   }
 
   @Test
@@ -324,9 +365,13 @@ final class SequencerTest {
                       Catalog.builder().setObjectStore(store.getUnobservedStore()).build();
                   Sequencer sequencer = createSequencer(own.loadTable("t"))) {
                 for (int index = 0; index < 20; index++) {
-                  submitChange(
-                          sequencer,
-                          addUpsert(0, "shared").andThen(addUpsert(100L * writer + index, "own")))
+                  sequencer
+                      .submitBatch(
+                          createBatch(
+                              List.of(
+                                  addUpsert(0, "shared"), addUpsert(100L * writer + index, "own"))),
+                          GroupedBatch.of(
+                              BatchId.of("writer-" + writer, index), Sequencer.OPERATION))
                       .join();
                 }
               }

@@ -13,7 +13,11 @@ import java.util.Set;
 final class GroupModel {
   /** {@code predecessor} is null, and {@code leaseId} is 0, if the batch has none. */
   record Conditions(
-      String principal, PreviousBatch predecessor, long leaseId, List<Long> uploadNumbers) {}
+      String principal,
+      PreviousBatch predecessor,
+      boolean hasIncreasingNumber,
+      long leaseId,
+      List<Long> uploadNumbers) {}
 
   private final EventLoop loop;
   private final ProtectionModel protection;
@@ -40,6 +44,11 @@ final class GroupModel {
         "a batch was committed after another batch than its predecessor",
         intent.label,
         highest);
+  }
+
+  boolean hasIncreasingNumber(Intent intent) {
+    return conditionsByIntent.containsKey(intent)
+        && conditionsByIntent.get(intent).hasIncreasingNumber();
   }
 
   void applyMember(GroupMember member, Intent intent, long version) {

@@ -224,7 +224,9 @@ class HoldTest extends ScenarioTest {
   private CompletableFuture<Committed> upsertRow(CheckedTable sequencer) {
     List<Row> rows = List.of(UPSERTED_ROW);
     ReferenceModel.Intent intent = model.createIntent("upsert", UpsertStream.createUpsert(rows));
-    model.groups.registerConditions(intent, new GroupModel.Conditions("", null, 0, List.of()));
+    model.groups.registerConditions(
+        intent,
+        new GroupModel.Conditions("", null, /* hasIncreasingNumber= */ false, 0, List.of()));
     StreamBatch batch =
         new StreamBatch(
             sequencer.incarnation,

@@ -352,6 +352,12 @@ final class ReferenceModel {
     if (groups.hasPredecessor(version.intent())) {
       groups.checkPredecessor(version.intent(), findHighestBatch(incarnation, batch.writerId()));
     }
+    if (groups.hasIncreasingNumber(version.intent())) {
+      loop.checkInvariant(
+          findLastBatchNumber(incarnation, batch.writerId()) <= batch.batchNumber(),
+          "a change batch was committed after a higher batch of its writer",
+          batch);
+    }
     BatchKey key = new BatchKey(getBatchScope(incarnation), batch.writerId(), batch.batchNumber());
     loop.checkInvariant(
         versionsByBatch.put(key, version) == null, "P3: a batch was committed twice", key);

@@ -56,6 +56,7 @@ class SimulationTest {
             "refused groups",
             "denied members",
             "undecided members",
+            "late change batches",
             "stream reruns",
             "PredecessorException");
     assertThat(runSeed(0, /* hasGroups= */ true).cluster.loop.getTraceHash())

@@ -101,8 +101,9 @@ final class UpsertStream {
             .withSourceId(loop.drawChance(0.1) ? "other" : "usual");
     List<Row> rows = Operations.drawRows(loop);
     boolean isAlone = loop.drawChance(0.15);
+    boolean isAppend = isAlone || loop.drawChance(0.2);
     Intent intent =
-        isAlone || loop.drawChance(0.2)
+        isAppend
             ? cluster.model.createIntent(
                 "append", before -> Lists.newArrayList(Iterables.concat(before, rows)))
             : cluster.model.createIntent("upsert", createUpsert(rows));
@@ -110,6 +111,7 @@ final class UpsertStream {
         new Conditions(
             writerId,
             isAlone || loop.drawChance(0.8) ? predecessor : null,
+            /* hasIncreasingNumber= */ !isAppend,
             loop.drawChance(0.05) ? findForeignLeaseId() : lease.getId(),
             uploadNumbers);
     cluster.model.groups.registerConditions(intent, conditions);
@@ -129,16 +131,25 @@ final class UpsertStream {
                 simulation.statistics.add(
                     committed.duplicate() ? "stream reruns" : "stream batches");
               } else {
-                checkCause(Futures.unwrapFailure(failure), conditions, highestNumber);
+                checkCause(Futures.unwrapFailure(failure), batch, conditions, highestNumber);
               }
             })
         .thenAccept(committed -> {});
   }
 
-  private void checkCause(Throwable failure, Conditions conditions, long earlierHighestNumber) {
+  private void checkCause(
+      Throwable failure, BatchId batch, Conditions conditions, long earlierHighestNumber) {
     if (failure instanceof PredecessorException refusal) {
       PreviousBatch expected = conditions.predecessor();
       PreviousBatch highest = cluster.model.findHighestBatch(table.incarnation, writerId);
+      if (expected == null) {
+        simulation.statistics.add("late change batches");
+        loop.checkInvariant(
+            conditions.hasIncreasingNumber() && highest.batchNumber() > batch.batchNumber(),
+            "a batch was refused although its writer has no higher one",
+            refusal);
+        return;
+      }
       loop.checkInvariant(
           refusal.isMissing()
               ? earlierHighestNumber < expected.batchNumber()
@@ -178,6 +189,9 @@ final class UpsertStream {
             .withPrincipal(writerId, /* isAdmin= */ false)
             .withLease(conditions.leaseId(), conditions.uploadNumbers())
             .withRequestId(loop.random.nextLong());
+    if (conditions.hasIncreasingNumber()) {
+      member = member.withIncreasingNumber();
+    }
     StreamBatch sent =
         new StreamBatch(
             table.incarnation,
