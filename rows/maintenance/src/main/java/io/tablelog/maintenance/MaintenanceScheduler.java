@@ -3,6 +3,7 @@ package io.tablelog.maintenance;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tablelog.client.Catalog;
 import io.tablelog.parquet.store.Transfers;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
@@ -20,6 +22,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +61,9 @@ final class MaintenanceScheduler implements AutoCloseable {
   /** An idle table's plans stay in memory this long, which saves a scan if it is written again. */
   private static final int LOADED_INTERVAL_COUNT = 90;
 
+  /** A first step that has run for this many intervals no longer delays other examinations. */
+  private static final int EXAMINATION_INTERVAL_COUNT = 12;
+
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
   private final Catalog catalog;
@@ -76,6 +82,10 @@ final class MaintenanceScheduler implements AutoCloseable {
   /** Runs the first step of a probed table, so that any number of them delays no active one. */
   private final ScheduledThreadPoolExecutor examinationExecutor =
       createExecutor("tablelog-examination-%d", CONCURRENT_EXAMINATION_COUNT);
+
+  /** Has the threads of those steps. One that outlasts its timeout frees its examination's slot. */
+  private final ThreadPoolExecutor firstStepExecutor =
+      createBatchExecutor("tablelog-first-step-%d");
 
   private final ScheduledThreadPoolExecutor cleanupExecutor =
       createExecutor("tablelog-cleanup-%d", CONCURRENT_CLEANUP_COUNT);
@@ -119,12 +129,13 @@ final class MaintenanceScheduler implements AutoCloseable {
             monitorExecutor,
             cleanupExecutor,
             examinationExecutor,
+            firstStepExecutor,
             stepExecutor,
             batchExecutor,
             probeBatchExecutor)
         .forEach(ExecutorService::shutdownNow);
     for (ExecutorService executor :
-        List.of(examinationExecutor, stepExecutor, batchExecutor, probeBatchExecutor)) {
+        List.of(firstStepExecutor, stepExecutor, batchExecutor, probeBatchExecutor)) {
       var unused = Uninterruptibles.awaitTerminationUninterruptibly(executor, CLOSE_TIMEOUT);
     }
   }
@@ -150,7 +161,7 @@ final class MaintenanceScheduler implements AutoCloseable {
     cleanupTimes.addTables(settings.runsCleanup() ? directories : List.of());
     for (String directory : Iterables.filter(directories, knownNames::add)) {
       if (directories.size() <= MAX_EAGER_TABLE_COUNT) {
-        activateTable(directory, examinationExecutor);
+        activateTable(directory, this::queueExamination);
       } else {
         idleTables.addListedTable(directory, /* isUrgent= */ !hasListed);
       }
@@ -165,13 +176,30 @@ final class MaintenanceScheduler implements AutoCloseable {
             || probeBatchCount + batchExecutor.getActiveCount() < MAX_BATCH_COUNT)) {
       idleTables
           .takeDueTables()
-          .forEach(directory -> activateTable(directory, examinationExecutor, probeBatchExecutor));
+          .forEach(
+              directory -> activateTable(directory, this::queueExamination, probeBatchExecutor));
     }
     Duration loadedPeriod = settings.interval().multipliedBy(LOADED_INTERVAL_COUNT);
     tables
         .values()
         .removeIf(
             table -> idleTables.containsTable(table.getName()) && table.unloadAfter(loadedPeriod));
+  }
+
+  private void queueExamination(Runnable step) {
+    Duration timeout = settings.interval().multipliedBy(EXAMINATION_INTERVAL_COUNT);
+    examinationExecutor.execute(
+        () -> {
+          try {
+            firstStepExecutor.submit(step).get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+          } catch (TimeoutException e) {
+            LOG.debug("An examination continues after timeout={}", timeout, e);
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          } catch (ExecutionException e) {
+            throw new UncheckedExecutionException(e.getCause());
+          }
+        });
   }
 
   private void activateTable(String name, Executor executor) {

@@ -128,6 +128,46 @@ class IdleTablesTest extends WarehouseTest {
     assertExpectedRows();
   }
 
+  @Test
+  void purgesATableWhileTheFirstBatchesOfOtherTablesAreStalled() throws Exception {
+    int stalledTableCount = 4;
+    for (int index = 0; index < stalledTableCount; index++) {
+      Table stalled = catalog.createTable("stalled" + index, DEFINITION);
+      for (int id = 0; id < 20; id++) {
+        engine
+            .appendRows(stalled, RowSource.ofRows(List.of(List.of(id, 0))))
+            .commitWithoutBatchId();
+      }
+    }
+    appendFiles(0, 1, 10);
+    deleteRow(3);
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    DataEngine blockingEngine = openEngine((phase, completedCount, totalCount) -> release.join());
+    Catalog later = openCatalog(Duration.ofDays(21));
+    MaintenanceScheduler scheduler =
+        new MaintenanceScheduler(
+            later,
+            createSettings(),
+            new ConcurrentHashMap<>(),
+            name ->
+                new TableMaintenance(
+                    later,
+                    name,
+                    name,
+                    handle ->
+                        (name.equals("t") ? engine : blockingEngine)
+                            .createCompactor(
+                                handle, CompactionOptions.DEFAULT.withScope(CompactionScope.DUE))));
+    closer.register(scheduler::close);
+    closer.register(() -> release.complete(true));
+
+    // Tables are examined in the order of their names.
+    scheduler.startScheduling();
+
+    waitUntil(() -> table.getSnapshot().getDeletedRowCount() == 0);
+    assertExpectedRows();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "damaged", "1000 999999999999999"})
   void examinesATableWhoseRecordIsInvalid(String text) throws Exception {
