@@ -196,7 +196,7 @@ public final class CatalogBuilder {
     AsyncCatalog catalog = new AsyncCatalog(clientScheduler, store, router, settings);
     ServerDiscovery discovery =
         new ServerDiscovery(
-            catalog.getCatalogLog(),
+            catalog,
             router,
             connectServer,
             clientScheduler,

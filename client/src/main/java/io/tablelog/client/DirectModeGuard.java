@@ -1,9 +1,12 @@
 package io.tablelog.client;
 
+import io.tablelog.core.catalog.CatalogLog;
+import io.tablelog.core.catalog.CatalogState;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.ServiceException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -36,26 +39,37 @@ final class DirectModeGuard {
     return lastCheck;
   }
 
-  private CompletableFuture<Void> checkNoServerIsListed() {
+  /**
+   * Yields the listed servers, or none for a storage role without the right to read the list, which
+   * may still use its own tables. Any other failure must fail the request of a client with a token.
+   */
+  static CompletableFuture<List<String>> readRequiredAddresses(AsyncCatalog catalog) {
     return catalog
-        .retryDuringOutage(catalog.getCatalogLog()::readState)
-        .handle(
-            (state, failure) -> {
-              if (failure != null) {
-                // A role without the right to read the list may still use its own tables.
-                if (Futures.unwrapFailure(failure) instanceof TableUnavailableException outage) {
-                  throw new ServiceException(
-                      ServiceException.Code.STORAGE_UNAVAILABLE,
-                      String.valueOf(outage.getMessage()),
-                      outage);
-                }
-              } else if (!state.getServerAddresses().isEmpty()) {
+        .retryDuringOutage(() -> CatalogLog.ignoreDenial(catalog.getCatalogLog().readState()))
+        .thenApply(CatalogState::getServerAddresses)
+        .exceptionally(
+            wrapped -> {
+              Throwable failure = Futures.unwrapFailure(wrapped);
+              throw new ServiceException(
+                  failure instanceof TableUnavailableException
+                      ? ServiceException.Code.STORAGE_UNAVAILABLE
+                      : ServiceException.Code.INTERNAL,
+                  "Cannot read the list of the servers that check this client's token: %s. To do without it, set TABLELOG_SERVERS or the client's servers to their addresses, or to none for direct mode"
+                      .formatted(failure.getMessage()),
+                  failure);
+            });
+  }
+
+  private CompletableFuture<Void> checkNoServerIsListed() {
+    return readRequiredAddresses(catalog)
+        .thenAccept(
+            addresses -> {
+              if (!addresses.isEmpty()) {
                 throw new ServiceException(
                     ServiceException.Code.PERMISSION_DENIED,
                     "The warehouse lists servers, but this client cannot verify them before it sends its token."
                         + " Set TABLELOG_CA_FILE with TLS enabled, or set TABLELOG_SERVERS or the client's servers to their addresses, or to none for direct mode");
               }
-              return null;
             });
   }
 }

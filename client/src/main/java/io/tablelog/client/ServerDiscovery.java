@@ -41,6 +41,7 @@ final class ServerDiscovery {
   /** How long they then wait for the other servers, one of which may be the table's committer. */
   private static final Duration OTHER_SERVERS_TIMEOUT = Duration.ofMillis(100);
 
+  private final AsyncCatalog catalog;
   private final CatalogLog log;
   private final ServerRouter router;
   private final Function<String, ServerConnection> connectServer;
@@ -53,7 +54,8 @@ final class ServerDiscovery {
 
   private final Set<String> pingedAddresses = ConcurrentHashMap.newKeySet();
   private final Set<String> denyingAddresses = ConcurrentHashMap.newKeySet();
-  private @Nullable CompletableFuture<Void> firstSearch;
+  private @Nullable CompletableFuture<Void> lastSearch;
+  private long lastSearchNanos;
   private long outageReadIntervalNanos = MIN_OUTAGE_READ_INTERVAL.toNanos();
   private long lastReadNanos;
   private long lastRequestNanos;
@@ -62,13 +64,14 @@ final class ServerDiscovery {
   private boolean isClosed;
 
   ServerDiscovery(
-      CatalogLog log,
+      AsyncCatalog catalog,
       ServerRouter router,
       Function<String, ServerConnection> connectServer,
       Scheduler scheduler,
       Duration requestTimeout,
       boolean hasToken) {
-    this.log = log;
+    this.catalog = catalog;
+    this.log = catalog.getCatalogLog();
     this.router = router;
     this.connectServer = connectServer;
     this.scheduler = scheduler;
@@ -77,14 +80,18 @@ final class ServerDiscovery {
     this.requiresListedServer = hasToken && configuredAddresses.isEmpty();
   }
 
-  /** Completes when a request may be routed. The future never fails. */
+  /** Completes when a request may be routed. Fails only if the request requires a listed server. */
   synchronized CompletableFuture<Void> prepareRequest() {
     lastRequestNanos = scheduler.getNanoTime();
-    if (firstSearch == null) {
+    if (lastSearch == null || (requiresListedServer && isOutdated(lastSearch))) {
       lastReadNanos = lastRequestNanos;
-      firstSearch = configuredAddresses.isEmpty() ? findFirstServers() : completedFuture(null);
+      lastSearchNanos = lastRequestNanos;
+      lastSearch =
+          requiresListedServer
+              ? DirectModeGuard.readRequiredAddresses(catalog).thenCompose(this::applyAddresses)
+              : configuredAddresses.isEmpty() ? findFirstServers() : completedFuture(null);
     }
-    CompletableFuture<Void> search = firstSearch;
+    CompletableFuture<Void> search = lastSearch;
     readIfOlderThan(READ_INTERVAL.toNanos());
     scheduleOutageCheck();
     return search;
@@ -92,6 +99,14 @@ final class ServerDiscovery {
 
   synchronized void close() {
     isClosed = true;
+  }
+
+  /** Without a server, a request may use storage directly only after a recent, successful read. */
+  private boolean isOutdated(CompletableFuture<Void> search) {
+    return search.isCompletedExceptionally()
+        || (search.isDone()
+            && lastRequestNanos - lastSearchNanos >= READ_INTERVAL.toNanos()
+            && router.getAddresses().isEmpty());
   }
 
   private CompletableFuture<Void> findFirstServers() {
@@ -104,7 +119,7 @@ final class ServerDiscovery {
                   logReadFailure(failure);
                   return null;
                 });
-    return requiresListedServer ? search : limitWait(search);
+    return limitWait(search);
   }
 
   private CompletableFuture<Void> limitWait(CompletableFuture<Void> search) {

@@ -18,11 +18,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import okhttp3.tls.HeldCertificate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients and servers find the servers that the warehouse lists. */
@@ -156,6 +158,56 @@ class MembershipTest extends ServerFixture {
     TableServer unused = startListedServer(configureServer());
     assertThat(appendAndGetCommitter(configureClient(CatalogBuilder.NO_SERVERS).setToken("secret")))
         .isEqualTo(DIRECT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void doesNotCommitDirectlyWithATokenIfTheListCannotBeRead(boolean hasCaFile, boolean isTransient)
+      throws IOException {
+    TlsFiles tls = writeCertificate("trusted");
+    closeLater(configureClient().build()).createTable(TABLE, DEFINITION);
+    TableServer server = startListedServer(configureServer().setTls(tls));
+    AtomicBoolean failsReads = new AtomicBoolean(true);
+    CatalogBuilder client =
+        configureClient()
+            .setToken("secret")
+            .setRequestTimeout(Duration.ofSeconds(isTransient ? 3 : 30))
+            .setObjectStore(
+                injectFailure(
+                    (method, key) -> failsReads.get() && key.startsWith("catalog.log"),
+                    new StorageException("Injected failure", isTransient)));
+    Catalog catalog =
+        closeLater(
+            (hasCaFile ? client.setTrustedCertificates(tls.certificateChain()) : client).build());
+
+    assertThatThrownBy(() -> appendAndGetCommitter(catalog.loadTable(TABLE)))
+        .hasMessageContaining("Injected failure");
+
+    failsReads.set(false);
+    if (!hasCaFile) {
+      assertThat(isAppendDenied(catalog, TABLE)).isTrue();
+    } else if (!isTransient) {
+      assertThat(appendAndGetCommitter(catalog.loadTable(TABLE))).isEqualTo(server.getAddress());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsDirectlyWithATokenButWithoutTheRightToReadTheList(boolean hasCaFile)
+      throws IOException {
+    closeLater(configureClient().build()).createTable(TABLE, DEFINITION);
+    CatalogBuilder client =
+        configureClient()
+            .setToken("secret")
+            .setObjectStore(
+                injectFailure(
+                    (method, key) -> key.startsWith("catalog.log"),
+                    new StorageException("HTTP 403 AccessDenied", false)));
+    if (hasCaFile) {
+      client.setTrustedCertificates(writeCertificate("trusted").certificateChain());
+    }
+
+    assertThat(appendAndGetCommitter(client)).isEqualTo(DIRECT);
   }
 
   @Test
