@@ -3,8 +3,10 @@ package io.tablelog.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import io.tablelog.client.CommitConflictException;
 import io.tablelog.spark.RandomStatements.Statement;
 import io.tablelog.spark.RandomStatements.TableRow;
+import io.tablelog.spark.write.WriteOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -109,15 +111,26 @@ class SerialExecutionTest extends SparkFixture {
     }
   }
 
-  /** With a batch id, a statement that changes no row still gets a version. */
+  /**
+   * Only a statement that counts its target may be refused. It must then commit with a reservation.
+   */
   private void commitStatement(SparkSession session, Statement statement) {
+    try {
+      runStatement(session, statement);
+    } catch (CommitConflictException e) {
+      assertThat(statement.countsTargetRows()).as("%s: %s", statement.sql(), e).isTrue();
+      assertThat(e).hasMessageContaining(WriteOptions.RERUN_RESERVATION_SETTING);
+      session.conf().set(WriteOptions.RERUN_RESERVATION_SETTING, "10s");
+      runStatement(session, statement);
+      session.conf().unset(WriteOptions.RERUN_RESERVATION_SETTING);
+    }
+  }
+
+  /** With a batch id, a statement that changes no row still gets a version. */
+  private void runStatement(SparkSession session, Statement statement) {
     session.conf().set("spark.tablelog.writer-id", UUID.randomUUID().toString());
     session.conf().set("spark.tablelog.batch-number", 0);
-    if (statement.countsTargetRows()) {
-      session.conf().set("spark.tablelog.rerunReservation", "10s");
-    }
     session.sql(statement.sql());
-    session.conf().unset("spark.tablelog.rerunReservation");
     statementsByVersion.put(
         Long.parseLong(session.conf().get("spark.tablelog.lastCommit.version")), statement);
   }
