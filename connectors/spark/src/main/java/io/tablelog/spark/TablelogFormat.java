@@ -37,7 +37,7 @@ import scala.jdk.javaapi.CollectionConverters;
  * The data source {@code format("tablelog")}. Its path is the name or the location of a table in a
  * configured catalog, which supplies the servers and credentials.
  */
-public final class TablelogFormat
+public class TablelogFormat
     implements DataSourceRegister, SupportsCatalogOptions, SupportsV1OverwriteWithSaveAsTable {
   private static final Pattern CATALOG_SETTING = Pattern.compile("spark\\.sql\\.catalog\\.([^.]+)");
 

@@ -17,12 +17,7 @@ public final class TablelogExtensions extends AbstractFunction1<SparkSessionExte
     if (SparkVersions.isSupported()) {
       SessionRules.injectRules(extensions);
     } else {
-      // Spark only logs an exception from this method, and older versions cannot link the catalog
-      // or the data source. A parser's builder runs before either is loaded.
-      extensions.injectParser(
-          (session, parser) -> {
-            throw SparkVersions.createUnsupportedError();
-          });
+      UnsupportedVersionCatalog.injectReplacement(extensions);
     }
     return BoxedUnit.UNIT;
   }
