@@ -44,6 +44,18 @@ class ManualExampleTest {
   }
 
   @Test
+  void runsShellExampleOfChangeFeedGuide(@TempDir Path directory) throws Exception {
+    assertThat(
+            runScript(
+                "export TABLELOG_WAREHOUSE=$PWD/warehouse\n"
+                    + Examples.readScript("docs/change-feed.md"),
+                directory))
+        .containsPattern(
+            "1\\W+new\\W+update_preimage\\W+3.*\n\\W*1\\W+sale\\W+update_postimage\\W+3.*\n\\W*2\\W+new\\W+delete\\W+4")
+        .doesNotContainPattern("insert\\W+2");
+  }
+
+  @Test
   void runsShellExamplesOfPartitioningGuide(@TempDir Path directory) throws Exception {
     assertThat(
             runScript(

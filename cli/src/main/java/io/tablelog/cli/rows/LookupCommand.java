@@ -3,6 +3,7 @@ package io.tablelog.cli.rows;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.cli.framework.CatalogCommand;
+import io.tablelog.cli.framework.RowPrinter;
 import io.tablelog.cli.table.QuotedNames;
 import io.tablelog.cli.table.VersionOptions;
 import io.tablelog.client.Catalog;

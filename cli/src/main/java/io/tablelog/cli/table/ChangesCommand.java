@@ -3,9 +3,19 @@ package io.tablelog.cli.table;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import io.tablelog.cli.framework.RowPrinter;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
+import io.tablelog.core.schema.Field;
+import io.tablelog.jobs.feed.ChangeFeed;
+import io.tablelog.jobs.feed.ChangedRow;
+import io.tablelog.jobs.feed.ChangedRows;
+import io.tablelog.parquet.store.FileStores;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -15,9 +25,10 @@ import picocli.CommandLine.Option;
 /** The {@code changes} subcommand. */
 @Command(
     name = "changes",
-    description = "List the files that the commits after a version added and removed.",
+    description = "List the files or the rows that the commits after a version changed.",
     footer = {
       "  tablelog changes tags --from 12",
+      "  tablelog changes tags --from 12 --rows",
       "  tablelog changes tags --from 12 --to 20 --where \"tag = 'sale'\" --json"
     })
 public final class ChangesCommand extends TableCommand {
@@ -34,6 +45,11 @@ public final class ChangesCommand extends TableCommand {
       description = "The last version to include (default: the newest).")
   private @Nullable Long lastVersion;
 
+  @Option(
+      names = "--rows",
+      description = "List inserted and deleted rows, and both images of updated rows.")
+  private boolean listsRows;
+
   @Mixin private final FileFilterOption filter = new FileFilterOption();
 
   @Override
@@ -46,6 +62,32 @@ public final class ChangesCommand extends TableCommand {
         afterVersion,
         throughVersion,
         head.getVersion());
+    if (listsRows) {
+      printRows(table, throughVersion);
+    } else {
+      printFiles(table, head, throughVersion);
+    }
+  }
+
+  private void printRows(Table table, long throughVersion) {
+    checkArgument(!filter.isSpecified(), "--where selects files, and cannot be used with --rows");
+    try (FileStores stores = new FileStores(getOptions().getEnvironment())) {
+      ChangedRows rows = new ChangedRows(table, stores, afterVersion, throughVersion);
+      ChangeFeed.checkColumnNames(rows.getColumns());
+      List<String> names = new ArrayList<>(Lists.transform(rows.getColumns(), Field::name));
+      names.addAll(ChangeFeed.ADDED_COLUMNS);
+      new RowPrinter(getConsole(), getOptions().isJson())
+          .printRows(names, Iterators.transform(rows.iterator(), ChangesCommand::listValues));
+    }
+  }
+
+  private static List<@Nullable Object> listValues(ChangedRow row) {
+    List<@Nullable Object> values = new ArrayList<>(row.values().values());
+    Collections.addAll(values, row.type().getLabel(), row.version(), row.timestamp());
+    return values;
+  }
+
+  private void printFiles(Table table, Snapshot head, long throughVersion) {
     Iterator<ChangeView> changes =
         Iterators.transform(
             table.readChanges(afterVersion, throughVersion, filter.getPredicate(head)).iterator(),

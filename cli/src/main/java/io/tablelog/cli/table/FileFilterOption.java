@@ -19,6 +19,10 @@ final class FileFilterOption {
 
   @Mixin private final DialectOption dialect = new DialectOption();
 
+  boolean isSpecified() {
+    return predicateText != null;
+  }
+
   Predicate getPredicate(Snapshot snapshot) {
     if (predicateText == null) {
       return Predicates.alwaysTrue();

@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
+import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
@@ -26,6 +27,8 @@ import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.Compactor;
 import io.tablelog.jobs.compaction.Compactors;
 import io.tablelog.jobs.compaction.LocalGroupCopier;
+import io.tablelog.jobs.feed.ChangedRow;
+import io.tablelog.jobs.feed.ChangedRows;
 import io.tablelog.jobs.importing.ImportJob;
 import io.tablelog.jobs.importing.ImportMode;
 import io.tablelog.jobs.importing.ImportSource;
@@ -251,6 +254,18 @@ public final class DataEngine implements AutoCloseable {
   public QueryResult runQuery(
       Catalog catalog, String sql, Function<Table, Snapshot> snapshotSelector) {
     return QueryRunner.runQuery(database, catalog, sql, snapshotSelector);
+  }
+
+  /**
+   * Returns the rows that the commits in ({@code afterVersion}, {@code throughVersion}] inserted,
+   * deleted and updated, with the columns of {@code throughVersion}. They are read during
+   * iteration, in version order. A commit's deletes and preimages precede its other rows.
+   *
+   * @throws VersionUnavailableException if {@code throughVersion} is not retained, or, during
+   *     iteration, if the changes of a commit have expired
+   */
+  public Iterable<ChangedRow> readChangedRows(Table table, long afterVersion, long throughVersion) {
+    return new ChangedRows(table, database.getFileStores(), afterVersion, throughVersion);
   }
 
   /**

@@ -3,10 +3,13 @@ package io.tablelog.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.MigrationStep;
 import io.tablelog.client.Snapshot;
+import io.tablelog.client.Table;
 import io.tablelog.client.TableCreation;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.client.VersionUnavailableException;
@@ -14,6 +17,8 @@ import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.jobs.feed.ChangedRow;
+import io.tablelog.jobs.feed.ChangedRows;
 import io.tablelog.migration.TestSource.ModelFile;
 import io.tablelog.migration.source.SourceStorage;
 import io.tablelog.parquet.store.FileStores;
@@ -40,6 +45,7 @@ class CatchUpTest extends MigrationTestBase {
     Random random = new Random(seed + Long.getLong("seed.offset", 0));
     TestSource source = createSource(format);
     List<Runnable> rollbacks = new ArrayList<>();
+    Multiset<List<Object>> feedRows = HashMultiset.create();
     for (int step = 0; step < 90; step++) {
       ModelFile file =
           source.files.isEmpty()
@@ -68,6 +74,8 @@ class CatchUpTest extends MigrationTestBase {
           assertThat(migrateSource(source).version())
               .as("a creation or an alteration, and one commit")
               .isLessThanOrEqualTo(previousVersion + 2);
+          applyChangeFeed(previousVersion, feedRows);
+          source.assertSameRows(feedRows);
           if (random.nextInt(4) == 0) {
             loadTable().runCleanup(ERASURE);
           }
@@ -90,6 +98,17 @@ class CatchUpTest extends MigrationTestBase {
                           Predicates.equal("part", file.part()))))
           .map(DataFile::getPhysicalPath)
           .containsExactly(file.path().toString());
+    }
+  }
+
+  private void applyChangeFeed(long afterVersion, Multiset<List<Object>> rows) {
+    Table table = loadTable();
+    try (FileStores stores = new FileStores(Map.of())) {
+      for (ChangedRow row :
+          new ChangedRows(table, stores, afterVersion, table.getSnapshot().getVersion())) {
+        List<Object> values = row.values().values().stream().limit(2).toList();
+        assertThat(row.type().isAddition() ? rows.add(values) : rows.remove(values)).isTrue();
+      }
     }
   }
 

@@ -17,6 +17,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -145,15 +146,19 @@ abstract class TestSource implements AutoCloseable {
   }
 
   void assertSameRows(Table table) {
-    assertThat(readRows(table, Predicates.alwaysTrue()))
+    assertSameRows(readRows(table, Predicates.alwaysTrue()));
+    assertThat(table.getSnapshot().getRowCount())
+        .isEqualTo(files.stream().flatMapToLong(ModelFile::streamLiveIds).count());
+  }
+
+  void assertSameRows(Collection<List<Object>> rows) {
+    assertThat(rows)
         .map(row -> row.subList(0, 2))
         .containsExactlyInAnyOrderElementsOf(
             files.stream()
                 .flatMap(
                     file -> file.streamLiveIds().mapToObj(id -> List.<Object>of(id, file.part)))
                 .toList());
-    assertThat(table.getSnapshot().getRowCount())
-        .isEqualTo(files.stream().flatMapToLong(ModelFile::streamLiveIds).count());
   }
 
   @Override

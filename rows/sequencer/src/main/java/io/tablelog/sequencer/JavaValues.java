@@ -19,9 +19,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Converts between users' rows, which are maps by name, and the objects of {@link ColumnVector}.
- */
+/** Converts users' rows, which are maps by name, to the objects of {@link ColumnVector}. */
 final class JavaValues {
   private JavaValues() {}
 
@@ -103,30 +101,5 @@ final class JavaValues {
       throw new IllegalArgumentException(
           "Field '%s': %s".formatted(field.name(), e.getMessage()), e);
     }
-  }
-
-  /** The inverse of {@link #convertRow}. The map has the order of {@code fields}. */
-  static Map<String, @Nullable Object> exportRow(List<Field> fields, List<?> values) {
-    Map<String, @Nullable Object> row = new LinkedHashMap<>();
-    for (Field field : fields) {
-      row.put(field.name(), exportValue(field.type(), values.get(row.size())));
-    }
-    return row;
-  }
-
-  private static @Nullable Object exportValue(Type type, @Nullable Object value) {
-    if (type instanceof StructType struct && value instanceof List<?> members) {
-      return exportRow(struct.fields(), members);
-    } else if (type instanceof ListType list && value instanceof List<?> elements) {
-      return elements.stream().map(element -> exportValue(list.element().type(), element)).toList();
-    } else if (type instanceof MapType map && value instanceof Map<?, ?> entries) {
-      Map<@Nullable Object, @Nullable Object> exported = new LinkedHashMap<>();
-      entries.forEach(
-          (key, item) ->
-              exported.put(
-                  exportValue(map.key().type(), key), exportValue(map.value().type(), item)));
-      return exported;
-    }
-    return value;
   }
 }

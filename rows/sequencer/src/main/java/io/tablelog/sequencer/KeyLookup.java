@@ -11,6 +11,7 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.Value;
 import io.tablelog.parquet.batch.RowBatch;
+import io.tablelog.parquet.batch.RowMaps;
 import io.tablelog.parquet.batch.ScalarVector;
 import io.tablelog.parquet.read.DataFileReader;
 import io.tablelog.parquet.read.OpenedFile;
@@ -82,7 +83,7 @@ public final class KeyLookup {
     candidates.readRows(
         (row, position) -> {
           if (!deleted.contains(position)) {
-            rows.add(JavaValues.exportRow(schema.getFields(), Arrays.asList(row)));
+            rows.add(RowMaps.exportRow(schema.getFields(), Arrays.asList(row)));
           }
         });
     return rows;

@@ -10,16 +10,20 @@ import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.Schema;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Plans the row-level change feed from the log alone. Every interface reads it through here. */
 public final class ChangeFeed {
   public static final String CHANGE_TYPE_COLUMN = "_change_type";
   public static final String COMMIT_VERSION_COLUMN = "_commit_version";
   public static final String COMMIT_TIMESTAMP_COLUMN = "_commit_timestamp";
+
+  /** The columns that follow the table's own, in order. */
+  public static final List<String> ADDED_COLUMNS =
+      List.of(CHANGE_TYPE_COLUMN, COMMIT_VERSION_COLUMN, COMMIT_TIMESTAMP_COLUMN);
 
   /** The {@link #estimateCost} at which a split ends. */
   public static final long TARGET_SPLIT_COST = 64 << 20;
@@ -54,9 +58,11 @@ public final class ChangeFeed {
           "Version %d of table %s is not committed; the newest version is %d"
               .formatted(throughVersion, table.getName(), head.getVersion()));
     }
+    // A redacted commit, whose files lack partition values, may have expired after head was read.
     return FluentIterable.from(
             table.readChanges(afterVersion, throughVersion, Predicates.alwaysTrue()))
-        .transformAndConcat(change -> planCommit(change, head));
+        .transformAndConcat(
+            change -> planCommit(change, change.isRedacted() ? table.getSnapshot() : head));
   }
 
   /** Returns splits that have the live rows of {@code files} as inserts of {@code version}. */
@@ -66,12 +72,18 @@ public final class ChangeFeed {
         version, timestamp, new RowDelta(List.of(), files.stream().map(FileRows::of).toList()));
   }
 
+  /** Returns the columns as nullable, since a row may be older than a column or its constraint. */
+  public static List<Field> listDataColumns(Schema schema) {
+    return schema.getFields().stream()
+        .map(field -> new Field(field.id(), field.name(), field.type(), /* nullable= */ true))
+        .toList();
+  }
+
   /** Throws if one of {@code columns} has the name of a column that the feed adds. */
   public static void checkColumnNames(List<Field> columns) {
     for (Field column : columns) {
       checkArgument(
-          Stream.of(CHANGE_TYPE_COLUMN, COMMIT_VERSION_COLUMN, COMMIT_TIMESTAMP_COLUMN)
-              .noneMatch(column.name()::equalsIgnoreCase),
+          ADDED_COLUMNS.stream().noneMatch(column.name()::equalsIgnoreCase),
           "Column '%s' has the name of a column that the change feed adds; rename it",
           column.name());
     }
@@ -84,18 +96,29 @@ public final class ChangeFeed {
         + rows.maxRowCount() * (ROW_COST + file.getByteCount() / file.getPhysicalRowCount());
   }
 
-  private static List<ChangeSplit> planCommit(Change change, Snapshot head) {
-    long version = change.entry().version();
-    RowDelta delta = RowDelta.of(change);
-    List<ChangeSplit> splits = splitDelta(version, change.entry().timestamp(), delta);
-    long requiredVersion = delta.before().isEmpty() ? version : version - 1;
-    if (!splits.isEmpty() && requiredVersion < head.getOldestRetainedVersion()) {
+  /** Returns the work of reading {@code split}, as a number of bytes. */
+  public static long estimateCost(ChangeSplit split) {
+    return split.files().stream().mapToLong(ChangeFeed::estimateCost).sum()
+        + split.counterparts().size() * FILE_COST
+        + FileRows.sumRowCounts(split.counterparts()) * ROW_COST;
+  }
+
+  /** Throws unless {@code head} retains each version whose files {@code split} reads. */
+  static void checkRetained(ChangeSplit split, Snapshot head) {
+    boolean readsPreviousVersion = split.isBefore() || !split.counterparts().isEmpty();
+    if (split.version() - (readsPreviousVersion ? 1 : 0) < head.getOldestRetainedVersion()) {
       throw new VersionUnavailableException(
           ("The row changes of version %d of table %s have expired; the oldest retained version is"
                   + " %d. Read a retained version in full and continue from there, and raise the"
                   + " table's retention if readers lag this far")
-              .formatted(version, head.getTableName(), head.getOldestRetainedVersion()));
+              .formatted(split.version(), head.getTableName(), head.getOldestRetainedVersion()));
     }
+  }
+
+  private static List<ChangeSplit> planCommit(Change change, Snapshot head) {
+    List<ChangeSplit> splits =
+        splitDelta(change.entry().version(), change.entry().timestamp(), RowDelta.of(change));
+    splits.forEach(split -> checkRetained(split, head));
     return splits;
   }
 

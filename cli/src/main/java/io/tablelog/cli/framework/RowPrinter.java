@@ -1,8 +1,6 @@
-package io.tablelog.cli.rows;
+package io.tablelog.cli.framework;
 
 import com.google.common.collect.Iterators;
-import io.tablelog.cli.framework.Console;
-import io.tablelog.cli.framework.Json;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Value;
 import io.tablelog.data.engine.Scalars;
@@ -18,8 +16,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Prints rows as a table, or as a JSON array of objects. */
-record RowPrinter(Console console, boolean isJson) {
-  void printRows(List<String> columnNames, Iterator<? extends Collection<?>> values) {
+public record RowPrinter(Console console, boolean isJson) {
+  public void printRows(List<String> columnNames, Iterator<? extends Collection<?>> values) {
     Iterator<List<@Nullable Object>> rows = Iterators.transform(values, RowPrinter::convertValues);
     if (isJson) {
       console.printJsonArray(Iterators.transform(rows, row -> createObject(columnNames, row)));

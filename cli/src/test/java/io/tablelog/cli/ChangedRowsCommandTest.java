@@ -1,0 +1,66 @@
+package io.tablelog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ChangedRowsCommandTest {
+  @TempDir Path directory;
+  private CommandRunner runner;
+
+  @BeforeEach
+  void createTable() throws IOException {
+    runner =
+        new CommandRunner(Map.of("TABLELOG_WAREHOUSE", directory.resolve("warehouse").toString()));
+    runner.runText(
+        "create",
+        "t",
+        "--schema=id int, price decimal(9,2), seen timestamp, wall timestamp_ntz, day date,"
+            + " data binary, score float, item struct<tags array<string>>, counts map<date, int>");
+    Path rows =
+        Files.writeString(
+            directory.resolve("rows.jsonl"),
+            """
+            {"id": 1, "price": 1.50, "seen": "2024-03-09T10:00:00Z", "wall": "2024-03-09T10:00:00", \
+            "day": "2024-03-09", "data": "ab", "score": 0.1, "item": {"tags": ["a", null]}, \
+            "counts": {"2024-03-09": 1}}
+            """);
+    runner.runText("append", "t", rows.toString(), "--no-batch-id");
+  }
+
+  @Test
+  void printsTheValuesOfQueryAndTheTimeOfHistory() {
+    runner.runText("delete", "t", "--where=id = 1", "--no-batch-id");
+    JsonNode changes = runner.runJson("changes", "t", "--from=0", "--rows");
+    assertThat(changes.findValuesAsText("_change_type")).containsExactly("insert", "delete");
+    assertThat(changes.findValuesAsText("_commit_version")).containsExactly("2", "3");
+    assertThat(changes.findValuesAsText("_commit_timestamp"))
+        .isEqualTo(runner.runJson("changes", "t", "--from=1").findValuesAsText("timestamp"));
+    JsonNode expectedRow = runner.runJson("query", "FROM t", "--version=2").get(0);
+    for (JsonNode change : changes) {
+      JsonNode row =
+          ((ObjectNode) change)
+              .remove(List.of("_change_type", "_commit_version", "_commit_timestamp"));
+      assertThat(row.toString()).isEqualTo(expectedRow.toString());
+    }
+    assertThat(runner.runJson("changes", "t", "--from=1", "--to=2", "--rows")).hasSize(1);
+    assertThat(runner.runJson("changes", "t", "--from=3", "--rows")).isEmpty();
+  }
+
+  @Test
+  void refusesFilterAndAmbiguousColumn() {
+    assertThat(runner.runFailure(2, "changes", "t", "--from=0", "--rows", "--where=id = 1"))
+        .contains("cannot be used with --rows");
+    runner.runText("alter", "t", "--rename-column", "id=_Change_Type");
+    assertThat(runner.runFailure(2, "changes", "t", "--from=0", "--rows")).contains("rename it");
+  }
+}
