@@ -12,7 +12,7 @@
   </parent>
 
   <artifactId>tablelog-flink</artifactId>
-  <description>The Flink sink.</description>
+  <description>The Flink connector.</description>
 
   <properties>
     <argLine>-Xmx2g -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m --add-opens=java.base/java.util=ALL-UNNAMED</argLine>
@@ -30,6 +30,10 @@
     <dependency>
       <groupId>io.tablelog</groupId>
       <artifactId>tablelog-jobs</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tablelog</groupId>
+      <artifactId>tablelog-sequencer</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.parquet</groupId>

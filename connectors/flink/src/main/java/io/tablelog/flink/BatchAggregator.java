@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import io.tablelog.core.schema.Field;
-import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.StreamSchemas;
 import java.util.Arrays;
 import java.util.List;
@@ -167,9 +167,18 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
   }
 
   private void checkSchema() {
-    Schema current = requireNonNull(client).table().getSnapshot().getDefinition().getSchema();
+    TableDefinition current = requireNonNull(client).table().getSnapshot().getDefinition();
+    if (settings.upserts()
+        && current
+            .findPrimaryKey()
+            .filter(settings.definition().findPrimaryKey().orElseThrow()::hasColumnsOf)
+            .isEmpty()) {
+      throw JobFailures.createPermanentFailure(
+          "The primary key or the sequence column of %s changed after the job was submitted. Submit the job again from its latest checkpoint"
+              .formatted(settings.connection()));
+    }
     Optional<Field> replaced =
-        StreamSchemas.findReplacedField(settings.definition().getSchema(), current);
+        StreamSchemas.findReplacedField(settings.definition().getSchema(), current.getSchema());
     if (replaced.isPresent()) {
       throw JobFailures.createPermanentFailure(
           "Field '%s' of %s was dropped or replaced after the job was submitted. Submit the job again from its latest checkpoint"

@@ -14,6 +14,7 @@ import io.tablelog.client.Table;
 import io.tablelog.client.TablelogException;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.message.CommitRequest;
 import io.tablelog.parquet.store.Transfers;
 import java.time.Duration;
 import java.util.Collection;
@@ -21,8 +22,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.flink.api.connector.sink2.Committer;
+import org.apache.flink.metrics.MetricGroup;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +48,8 @@ final class BatchCommitter implements Committer<PendingBatch> {
   private @Nullable TableClient client;
   private boolean hasCommitted;
   private boolean isFormerWriterIdTaken;
+  private volatile long lastCommitNanos = System.nanoTime();
+  private volatile long lastVersion;
 
   /** {@code submissionId} is the id of the run, before {@link RunId#withWriterOperator}. */
   BatchCommitter(SinkSettings settings, RunId submissionId, Supplier<TableClient> openClient) {
@@ -53,9 +58,23 @@ final class BatchCommitter implements Committer<PendingBatch> {
     this.openClient = openClient;
   }
 
+  /** Adds the gauges of the subtask that commits. Time counts from its start until it has. */
+  void registerMetrics(MetricGroup metrics) {
+    metrics.gauge(
+        "millisSinceLastCommit",
+        () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastCommitNanos));
+    metrics.gauge("lastCommittedVersion", () -> lastVersion);
+  }
+
   @Override
   public void commit(Collection<CommitRequest<PendingBatch>> requests) {
+    boolean isOutcomeUnknown = false;
     for (CommitRequest<PendingBatch> request : requests) {
+      if (isOutcomeUnknown) {
+        // A batch must not commit before its predecessor.
+        request.retryLater();
+        continue;
+      }
       PendingBatch batch = request.getCommittable();
       StateRecovery.checkTableId(batch.tableId(), settings);
       try {
@@ -68,7 +87,8 @@ final class BatchCommitter implements Committer<PendingBatch> {
       } catch (CommitOutcomeUnknownException e) {
         LOG.warn("The commit of {} to {} will be repeated", batch.id(), settings.connection(), e);
         request.retryLater();
-      } catch (LeaseClosedException e) {
+        isOutcomeUnknown = true;
+      } catch (LeaseClosedException | ChangeCommit.MissingChunkException e) {
         throw createPermanentFailure(
             describeFailure(
                 batch.id(),
@@ -88,12 +108,15 @@ final class BatchCommitter implements Committer<PendingBatch> {
         checkNotUndone(batch);
       }
     }
-    FileList files = batch.content().files();
     Committed committed =
         settings.replacesWriterId(id.writerId())
-            ? commitFilesOfFormerWriter(files, id)
-            : commitOrFail(files, id);
+            ? commitFilesOfFormerWriter(batch, id)
+            : commitOrFail(batch, id);
     hasCommitted |= !committed.duplicate();
+    lastVersion = committed.version();
+    if (!committed.duplicate()) {
+      lastCommitNanos = System.nanoTime();
+    }
     return committed;
   }
 
@@ -143,8 +166,8 @@ final class BatchCommitter implements Committer<PendingBatch> {
     }
   }
 
-  private Committed commitOrFail(FileList files, BatchId id) {
-    return tryCommit(files, id).orElseThrow(() -> createPermanentFailure(describeTakenNumber(id)));
+  private Committed commitOrFail(PendingBatch batch, BatchId id) {
+    return tryCommit(batch, id).orElseThrow(() -> createPermanentFailure(describeTakenNumber(id)));
   }
 
   private String describeTakenNumber(BatchId id) {
@@ -158,11 +181,11 @@ final class BatchCommitter implements Committer<PendingBatch> {
   }
 
   /** Returns nothing if other work has the batch's number. */
-  private Optional<Committed> tryCommit(FileList files, BatchId id) {
+  private Optional<Committed> tryCommit(PendingBatch batch, BatchId id) {
     try {
       // The log also reports a duplicate if the original has no source id, unlike every batch of a
       // sink.
-      return Optional.of(loadTable().commitFiles(files, id, DefinitionCheck.NONE))
+      return Optional.of(sendCommit(batch, id))
           .filter(
               committed ->
                   !committed.duplicate()
@@ -170,6 +193,17 @@ final class BatchCommitter implements Committer<PendingBatch> {
     } catch (BatchReusedException e) {
       return Optional.empty();
     }
+  }
+
+  private Committed sendCommit(PendingBatch batch, BatchId id) {
+    FileList files = batch.content().files();
+    return batch.hasChanges()
+        ? new ChangeCommit(
+                loadTable(),
+                settings.connection().resolveEnvironment(),
+                ChangeCommit.DEFAULT_SHARD_BYTE_COUNT)
+            .commitChunks(files, id)
+        : loadTable().commitFiles(files, id, DefinitionCheck.NONE);
   }
 
   private boolean lacksPredecessor(BatchId id) {
@@ -190,14 +224,14 @@ final class BatchCommitter implements Committer<PendingBatch> {
    * Commits a restored batch after the user has set a new writer id. The batch keeps its id, under
    * which it may have landed already, unless another job has taken that writer's numbers.
    */
-  private Committed commitFilesOfFormerWriter(FileList files, BatchId id) {
-    Optional<Committed> committed = isFormerWriterIdTaken ? Optional.empty() : tryCommit(files, id);
+  private Committed commitFilesOfFormerWriter(PendingBatch batch, BatchId id) {
+    Optional<Committed> committed = isFormerWriterIdTaken ? Optional.empty() : tryCommit(batch, id);
     isFormerWriterIdTaken = committed.isEmpty();
     if (isFormerWriterIdTaken) {
       commitWriterIdChange(createTakeoverId(id));
     }
     return committed.orElseGet(
-        () -> commitOrFail(files, BatchId.of(id.sourceId(), id.batchNumber())));
+        () -> commitOrFail(batch, BatchId.of(id.sourceId(), id.batchNumber())));
   }
 
   /** A lease that stays open only delays cleanup, so a failure is retried in the background. */

@@ -83,7 +83,9 @@ final class BatchSequence {
           isEndOfInput
               ? computeFinalSourceId(batchFiles)
               : PendingBatch.computeSourceId(batchFiles);
-      batches.add(new PendingBatch(state.tableId(), id.withSourceId(sourceId), content));
+      batches.add(
+          new PendingBatch(
+              state.tableId(), id.withSourceId(sourceId), content, settings.upserts()));
     }
     return batches;
   }

@@ -24,6 +24,7 @@ import org.apache.flink.runtime.metrics.scope.ScopeFormat;
 import org.apache.flink.streaming.api.connector.sink2.CommittableMessage;
 import org.apache.flink.streaming.api.connector.sink2.CommittableMessageTypeInfo;
 import org.apache.flink.streaming.api.connector.sink2.SupportsPreCommitTopology;
+import org.apache.flink.streaming.api.connector.sink2.SupportsPreWriteTopology;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.transformations.SinkTransformation;
 import org.apache.flink.types.Row;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** The sink's topology: parallel writers, one {@link BatchAggregator}, and the committer. */
 final class CommittingSink extends TablelogSink
     implements SupportsCommitter<PendingBatch>,
+        SupportsPreWriteTopology<Row>,
         SupportsPreCommitTopology<WriteResult, PendingBatch> {
   private static final long serialVersionUID = 1;
 
@@ -54,7 +56,7 @@ final class CommittingSink extends TablelogSink
     this.writerIds = JobWriterIds.getForNextJob();
   }
 
-  /** Creates a sink for the output of a {@link BatchingOperator}. */
+  /** Creates a sink for the output of a {@link BatchingOperator} or a {@link ChangeOperator}. */
   CommittingSink(
       SinkSettings settings, JobWriterIds writerIds, @Nullable String chainingStateName) {
     this.settings = settings;
@@ -75,7 +77,8 @@ final class CommittingSink extends TablelogSink
         new TablelogSinkWriter(
             TableClient.openTable(settings, runId.formatLeaseOwner()),
             settings,
-            receivesBatches ? CommittingSink::writeBatch : createRowConsumer(context));
+            createWriterFactory(context),
+            context.metricGroup());
     if (isBatchMode) {
       writer.renewLeasesOfRun(runId, settings.leaseTimeout());
     }
@@ -83,6 +86,24 @@ final class CommittingSink extends TablelogSink
       writer.enableRowDigest();
     }
     return writer;
+  }
+
+  @Override
+  public DataStream<Row> addPreWriteTopology(DataStream<Row> rows) {
+    return settings.upserts() && !receivesBatches
+        ? ChangeOperator.shuffleChanges(
+            rows, "tablelog-changes", () -> new ChangeOperator.ForDataStream(settings.definition()))
+        : rows;
+  }
+
+  private BatchWriter.Factory createWriterFactory(WriterInitContext context) {
+    if (settings.upserts()) {
+      return (store, allocatePath, rowListener) ->
+          new ChangeWriter(settings.definition(), store, allocatePath, rowListener);
+    }
+    return BatchWriter.createAppendFactory(
+        settings.definition(),
+        receivesBatches ? CommittingSink::writeBatch : createRowConsumer(context));
   }
 
   private BiConsumer<TableWriter, Row> createRowConsumer(WriterInitContext context) {
@@ -170,10 +191,15 @@ final class CommittingSink extends TablelogSink
 
   @Override
   public Committer<PendingBatch> createCommitter(CommitterInitContext context) {
-    return new BatchCommitter(
-        settings,
-        RunId.of(context.getJobInfo().getJobId(), sinkId),
-        () -> TableClient.openTable(settings, TableConnection.DEFAULT_OWNER));
+    BatchCommitter committer =
+        new BatchCommitter(
+            settings,
+            RunId.of(context.getJobInfo().getJobId(), sinkId),
+            () -> TableClient.openTable(settings, TableConnection.DEFAULT_OWNER));
+    if (context.getTaskInfo().getIndexOfThisSubtask() == 0) {
+      committer.registerMetrics(context.metricGroup());
+    }
+    return committer;
   }
 
   @Override

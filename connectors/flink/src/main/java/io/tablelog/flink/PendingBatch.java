@@ -14,9 +14,15 @@ import org.apache.flink.core.memory.DataOutputSerializer;
  * #isFence}.
  *
  * @param tableId empty in state of version 1
+ * @param hasChanges whether the files are the chunks of a {@link ChangeWriter}
  */
-record PendingBatch(String tableId, BatchId id, WriteResult content) {
+record PendingBatch(String tableId, BatchId id, WriteResult content, boolean hasChanges) {
   static final String FENCE_SOURCE_PREFIX = "flink-fence-";
+
+  /** Creates a batch of data files. */
+  PendingBatch(String tableId, BatchId id, WriteResult content) {
+    this(tableId, id, content, false);
+  }
 
   /**
    * Returns whether this batch takes the next number of a former writer id, which makes all state
@@ -38,7 +44,7 @@ record PendingBatch(String tableId, BatchId id, WriteResult content) {
   static final class Serializer implements SimpleVersionedSerializer<PendingBatch> {
     @Override
     public int getVersion() {
-      return SinkState.VERSION;
+      return 3;
     }
 
     @Override
@@ -48,13 +54,14 @@ record PendingBatch(String tableId, BatchId id, WriteResult content) {
       output.writeLong(batch.id.batchNumber());
       output.writeUTF(batch.id.sourceId());
       output.writeUTF(batch.tableId);
+      output.writeBoolean(batch.hasChanges);
       batch.content.writeTo(output);
       return output.getCopyOfBuffer();
     }
 
     @Override
     public PendingBatch deserialize(int version, byte[] bytes) throws IOException {
-      SinkState.checkVersion(version);
+      SinkState.checkVersion(version, getVersion());
       DataInputDeserializer input = new DataInputDeserializer(bytes);
       BatchId id = BatchId.of(input.readUTF(), input.readLong());
       if (version == 1) {
@@ -63,8 +70,10 @@ record PendingBatch(String tableId, BatchId id, WriteResult content) {
             "", id.withSourceId(computeSourceId(files)), new WriteResult(files, List.of()));
       }
       String sourceId = input.readUTF();
+      String tableId = input.readUTF();
+      boolean hasChanges = version >= 3 && input.readBoolean();
       return new PendingBatch(
-          input.readUTF(), id.withSourceId(sourceId), WriteResult.readFrom(input));
+          tableId, id.withSourceId(sourceId), WriteResult.readFrom(input), hasChanges);
     }
   }
 }

@@ -18,11 +18,13 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.apache.flink.types.Row;
 import org.apache.flink.types.RowKind;
@@ -47,12 +49,24 @@ final class RowConverter {
   @Nullable Object[] convertRow(Row row) {
     checkArgument(
         row.getKind() == RowKind.INSERT,
-        "The Tablelog sink only appends, but received a row of kind %s",
+        "The Tablelog sink only appends, but received a row of kind %s. Use setUpsert(true) on a table with a primary key",
         row.getKind());
     return convertStruct(columns, row);
   }
 
-  private static @Nullable Object[] convertStruct(List<Field> fields, Row row) {
+  /** Converts a row of any kind, whose columns may all be null, and sets {@code namedColumns}. */
+  @Nullable Object[] convertChange(Row row, BitSet namedColumns) {
+    @Nullable Object[] values = matchFields(columns, row, namedColumns::set);
+    for (int index = 0; index < values.length; index++) {
+      if (values[index] != null) {
+        values[index] = convertValue(columns.get(index), values[index]);
+      }
+    }
+    return values;
+  }
+
+  private static @Nullable Object[] matchFields(
+      List<Field> fields, Row row, IntConsumer markNamed) {
     @Nullable Object[] values = new Object[fields.size()];
     Set<String> names = row.getFieldNames(true);
     if (names == null) {
@@ -62,8 +76,23 @@ final class RowConverter {
       FieldMatching.checkFieldCount(fields, names.size());
       Arrays.setAll(values, index -> row.getField("f" + index));
     } else {
-      FieldMatching.matchNames(fields, names, (name, index) -> values[index] = row.getField(name));
+      FieldMatching.matchNames(
+          fields,
+          names,
+          (name, index) -> {
+            values[index] = row.getField(name);
+            markNamed.accept(index);
+          });
+      return values;
     }
+    for (int index = 0; index < values.length; index++) {
+      markNamed.accept(index);
+    }
+    return values;
+  }
+
+  private static @Nullable Object[] convertStruct(List<Field> fields, Row row) {
+    @Nullable Object[] values = matchFields(fields, row, index -> {});
     for (int index = 0; index < values.length; index++) {
       values[index] = convertValue(fields.get(index), values[index]);
     }

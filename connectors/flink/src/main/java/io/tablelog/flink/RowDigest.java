@@ -7,6 +7,7 @@ import io.tablelog.parquet.batch.LongVector;
 import io.tablelog.parquet.batch.RowBatch;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The sum of the rows' hashes, which depends neither on their order nor on their files. */
@@ -18,15 +19,20 @@ final class RowDigest {
 
   static long computeDigest(RowBatch rows) {
     long digest = 0;
-    int columnCount = rows.getFields().size();
+    int[] columnIndexes = IntStream.range(0, rows.getFields().size()).toArray();
     for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
-      long hash = 0;
-      for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
-        hash = combineHashes(hash, hashValue(rows.getColumn(columnIndex), rowIndex));
-      }
-      digest += hash;
+      digest += hashColumns(rows, rowIndex, columnIndexes);
     }
     return digest;
+  }
+
+  /** Returns a hash of some columns of a row, which is the same in every process. */
+  static long hashColumns(RowBatch rows, int rowIndex, int[] columnIndexes) {
+    long hash = 0;
+    for (int columnIndex : columnIndexes) {
+      hash = combineHashes(hash, hashValue(rows.getColumn(columnIndex), rowIndex));
+    }
+    return hash;
   }
 
   private static long hashValue(ColumnVector column, int index) {

@@ -22,7 +22,8 @@ record SinkSettings(
     @Nullable String writerId,
     Duration leaseTimeout,
     boolean allowsNonRestoredState,
-    boolean allowsUndoneBatches)
+    boolean allowsUndoneBatches,
+    boolean upserts)
     implements Serializable {
   SinkSettings withWriterId(String newWriterId) {
     return new SinkSettings(
@@ -33,7 +34,8 @@ record SinkSettings(
         newWriterId,
         leaseTimeout,
         allowsNonRestoredState,
-        allowsUndoneBatches);
+        allowsUndoneBatches,
+        upserts);
   }
 
   /** Returns whether the user has set another writer id than {@code storedWriterId}. */

@@ -16,8 +16,7 @@ import org.apache.flink.core.memory.DataOutputSerializer;
  * @param abandonedLeaseIds open leases of earlier attempts, which the next batch releases
  */
 record SinkState(String tableId, RunId runId, BatchId nextBatch, List<Long> abandonedLeaseIds) {
-  /** The version of this state and of {@link PendingBatch}. */
-  static final int VERSION = 2;
+  private static final int VERSION = 2;
 
   /**
    * Marks a snapshot that cannot be restored. No table has this id, so every release refuses it.
@@ -25,12 +24,12 @@ record SinkState(String tableId, RunId runId, BatchId nextBatch, List<Long> aban
   static final SinkState UNALIGNED =
       new SinkState("unaligned", RunId.UNKNOWN, BatchId.of("unaligned", 0), List.of());
 
-  static void checkVersion(int version) {
+  static void checkVersion(int version, int maxVersion) {
     checkArgument(
-        version <= VERSION,
+        version <= maxVersion,
         "The sink's state has version=%s; this connector reads versions up to %s",
         version,
-        VERSION);
+        maxVersion);
   }
 
   /** The stored form in checkpoints and savepoints. */
@@ -53,7 +52,7 @@ record SinkState(String tableId, RunId runId, BatchId nextBatch, List<Long> aban
 
     @Override
     public SinkState deserialize(int version, byte[] bytes) throws IOException {
-      checkVersion(version);
+      checkVersion(version, VERSION);
       DataInputDeserializer input = new DataInputDeserializer(bytes);
       BatchId nextBatch = BatchId.of(input.readUTF(), input.readLong());
       return version == 1

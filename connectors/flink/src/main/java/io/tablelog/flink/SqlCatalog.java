@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.TableExistsException;
 import io.tablelog.client.TableNotFoundException;
+import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableProperties;
@@ -119,11 +120,14 @@ final class SqlCatalog extends MinimalCatalog {
   public CatalogBaseTable getTable(ObjectPath path) throws TableNotExistException {
     TableDefinition definition =
         findDefinition(path).orElseThrow(() -> new TableNotExistException(getName(), path));
+    var schema =
+        org.apache.flink.table.api.Schema.newBuilder()
+            .fromRowDataType(SqlTypes.toRowType(definition.getSchema().getFields()));
+    if (definition.findPrimaryKey().isPresent()) {
+      schema.primaryKey(definition.getKeyFields().stream().map(Field::name).toList());
+    }
     return CatalogTable.newBuilder()
-        .schema(
-            org.apache.flink.table.api.Schema.newBuilder()
-                .fromRowDataType(SqlTypes.toRowType(definition.getSchema().getFields()))
-                .build())
+        .schema(schema.build())
         .comment(definition.getProperties().get("comment"))
         .options(getSinkOptions(path))
         .build();
@@ -180,9 +184,8 @@ final class SqlCatalog extends MinimalCatalog {
     checkArgument(
         columns.getColumns().stream().allMatch(Column::isPhysical)
             && columns.getWatermarkSpecs().isEmpty()
-            && columns.getPrimaryKey().isEmpty()
             && table.getDistribution().isEmpty(),
-        "The Tablelog catalog %s cannot store a computed or metadata column, WATERMARK, PRIMARY KEY or DISTRIBUTED BY",
+        "The Tablelog catalog %s cannot store a computed or metadata column, WATERMARK or DISTRIBUTED BY",
         getName());
     Schema schema =
         Schema.createWithNewIds(
@@ -200,8 +203,13 @@ final class SqlCatalog extends MinimalCatalog {
                       TableProperties.COMMENT_PREFIX + schema.getField(column.getName()).id(),
                       comment));
     }
-    return TableDefinition.createDefinition(schema, table.getPartitionKeys())
-        .withProperties(properties);
+    TableDefinition definition =
+        TableDefinition.createDefinition(schema, table.getPartitionKeys())
+            .withProperties(properties);
+    return columns
+        .getPrimaryKey()
+        .map(key -> definition.withPrimaryKey(key.getColumns()))
+        .orElse(definition);
   }
 
   @Override

@@ -9,10 +9,13 @@ import io.tablelog.core.schema.MapType;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.StructType;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Type;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.apache.flink.table.catalog.ResolvedSchema;
 import org.apache.flink.table.types.logical.ArrayType;
 import org.apache.flink.table.types.logical.IntType;
 import org.apache.flink.table.types.logical.LogicalType;
@@ -30,6 +33,19 @@ final class SqlSchemaChecks {
 
   static void checkRowType(RowType rowType, Schema schema) {
     checkStruct(rowType, schema.getFields());
+  }
+
+  /** Flink orders a changelog by the declared key, so that key must be the table's. */
+  static void checkPrimaryKey(ResolvedSchema declared, TableDefinition definition) {
+    List<String> names = declared.getPrimaryKey().map(key -> key.getColumns()).orElse(List.of());
+    List<Field> columns = definition.getSchema().getFields();
+    Set<Field> keyFields = new HashSet<>();
+    FieldMatching.matchNames(columns, names, (name, index) -> keyFields.add(columns.get(index)));
+    checkArgument(
+        keyFields.equals(Set.copyOf(definition.getKeyFields())),
+        "The SQL schema has the PRIMARY KEY %s; expected the table's, %s",
+        names,
+        definition.getKeyFields().stream().map(Field::name).toList());
   }
 
   private static void checkStruct(RowType rowType, List<Field> fields) {

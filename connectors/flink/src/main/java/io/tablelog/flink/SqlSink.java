@@ -1,19 +1,20 @@
 package io.tablelog.flink;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.grpc.Context;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.apache.flink.api.common.typeinfo.Types;
-import org.apache.flink.runtime.io.network.api.writer.SubtaskStateMapper;
-import org.apache.flink.runtime.plugable.SerializationDelegate;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamSink;
 import org.apache.flink.streaming.api.operators.ChainingStrategy;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 import org.apache.flink.streaming.api.transformations.PhysicalTransformation;
 import org.apache.flink.streaming.api.transformations.UnionTransformation;
-import org.apache.flink.streaming.runtime.partitioner.StreamPartitioner;
-import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.ProviderContext;
 import org.apache.flink.table.connector.sink.DataStreamSinkProvider;
@@ -52,36 +53,80 @@ final class SqlSink implements DynamicTableSink {
 
   @Override
   public ChangelogMode getChangelogMode(ChangelogMode requestedMode) {
-    return ChangelogMode.insertOnly();
+    // Only its before-image shows that an update changes a key, or no longer matches a filter.
+    return settings.upserts() ? requestedMode : ChangelogMode.insertOnly();
   }
 
   @Override
   public SinkRuntimeProvider getSinkRuntimeProvider(Context context) {
+    List<DataStructureConverter> converters =
+        rowType.getChildren().stream().map(context::createDataStructureConverter).toList();
+    if (settings.upserts()) {
+      RowType type = (RowType) rowType.getLogicalType();
+      BitSet namedColumns = findNamedColumns(context, type);
+      return (DataStreamSinkProvider)
+          (provider, rows) ->
+              addUpsertSink(
+                  provider,
+                  ChangeOperator.shuffleChanges(
+                      rows,
+                      provider.generateUid("tablelog-changes").orElse(null),
+                      () ->
+                          new ChangeOperator.ForSql(
+                              settings.definition(), type, converters, namedColumns)));
+    }
     BatchingOperator batching =
-        new BatchingOperator(
-            settings.definition(),
-            (RowType) rowType.getLogicalType(),
-            rowType.getChildren().stream().map(context::createDataStructureConverter).toList());
+        new BatchingOperator(settings.definition(), (RowType) rowType.getLogicalType(), converters);
     return (DataStreamSinkProvider) (provider, rows) -> addSink(provider, rows, batching);
+  }
+
+  /** Returns the table's indexes of the statement's column list, or else of the SQL schema. */
+  private BitSet findNamedColumns(Context context, RowType type) {
+    List<String> names = new ArrayList<>();
+    for (int[] path : context.getTargetColumns().orElse(new int[0][])) {
+      String name = type.getFieldNames().get(path[0]);
+      checkArgument(path.length == 1, "An upsert must set column '%s' as a whole", name);
+      names.add(name);
+    }
+    BitSet columns = new BitSet();
+    FieldMatching.matchNames(
+        settings.definition().getSchema().getFields(),
+        names.isEmpty() ? type.getFieldNames() : names,
+        (name, index) -> columns.set(index));
+    return columns;
+  }
+
+  /** The uid and the writer id of one of the job's sinks. */
+  private record Instance(String uid, SinkSettings settings) {}
+
+  private Instance allocateInstance(ProviderContext provider) {
+    Optional<String> planUid = provider.generateUid("tablelog");
+    String suffix = planUid.isPresent() ? "" : allocateSuffix();
+    return new Instance(
+        planUid.orElse("tablelog-" + sqlTableName + suffix),
+        settings.writerId() == null
+            ? settings
+            : settings.withWriterId(settings.writerId() + suffix));
+  }
+
+  private DataStreamSink<Row> addUpsertSink(ProviderContext provider, DataStream<Row> batches) {
+    Instance instance = allocateInstance(provider);
+    return batches
+        .sinkTo(new CommittingSink(instance.settings(), JobWriterIds.getForNextJob(), null))
+        .uid(instance.uid());
   }
 
   private DataStreamSink<Row> addSink(
       ProviderContext provider, DataStream<RowData> rows, BatchingOperator batching) {
-    Optional<String> planUid = provider.generateUid("tablelog");
-    String suffix = planUid.isPresent() ? "" : allocateSuffix();
-    SinkSettings ownSettings =
-        settings.writerId() == null
-            ? settings
-            : settings.withWriterId(settings.writerId() + suffix);
-    String uid = planUid.orElse("tablelog-" + sqlTableName + suffix);
+    Instance instance = allocateInstance(provider);
+    String uid = instance.uid();
     InputChaining chaining =
         rows.getTransformation().getMaxParallelism() == 1
             ? InputChaining.selectChaining(rows.getExecutionEnvironment(), uid)
             : null;
     DataStream<Row> batches =
         addInputExchange(rows, chaining)
-            .transform(
-                "Tablelog rows", Types.ROW(Types.INT, Types.PRIMITIVE_ARRAY(Types.BYTE)), batching);
+            .transform("Tablelog rows", WriterSelector.RECORD_TYPE, batching);
     if (chaining == InputChaining.CHAINED) {
       batches.getTransformation().setParallelism(1, /* parallelismConfigured= */ false);
     }
@@ -89,12 +134,10 @@ final class SqlSink implements DynamicTableSink {
     ((PhysicalTransformation<?>) batches.getTransformation())
         .setChainingStrategy(
             chaining == InputChaining.UNCHAINED ? ChainingStrategy.HEAD : ChainingStrategy.ALWAYS);
-    return new DataStream<>(
-            rows.getExecutionEnvironment(),
-            new PartitionTransformation<>(batches.getTransformation(), new WriterSelector()))
+    return WriterSelector.partitionBatches(batches)
         .sinkTo(
             new CommittingSink(
-                ownSettings,
+                instance.settings(),
                 JobWriterIds.getForNextJob(),
                 chaining == null ? null : chaining.formatStateName(uid)))
         .uid(uid);
@@ -131,40 +174,5 @@ final class SqlSink implements DynamicTableSink {
   @Override
   public String asSummaryString() {
     return "Tablelog";
-  }
-
-  /** Sends each batch to the writer that it names. */
-  private static final class WriterSelector extends StreamPartitioner<Row> {
-    private static final long serialVersionUID = 1;
-
-    WriterSelector() {
-      // A checkpoint must not store batches, whose format depends on the schema and the release.
-      disableUnalignedCheckpoints();
-    }
-
-    @Override
-    public int selectChannel(SerializationDelegate<StreamRecord<Row>> record) {
-      return record.getInstance().getValue().<Integer>getFieldAs(0) % numberOfChannels;
-    }
-
-    @Override
-    public StreamPartitioner<Row> copy() {
-      return new WriterSelector();
-    }
-
-    @Override
-    public SubtaskStateMapper getDownstreamSubtaskStateMapper() {
-      return SubtaskStateMapper.ROUND_ROBIN;
-    }
-
-    @Override
-    public boolean isPointwise() {
-      return false;
-    }
-
-    @Override
-    public String toString() {
-      return "TABLELOG_PARTITION";
-    }
   }
 }

@@ -24,10 +24,16 @@ record TableConnection(
     implements Serializable {
   static final String DEFAULT_OWNER = "flink";
 
-  Catalog openCatalog(String leaseOwner) {
+  /** Returns this process's variables with the overrides, and the secrets that those name. */
+  Map<String, String> resolveEnvironment() {
     Map<String, String> variables = new HashMap<>(System.getenv());
     variables.putAll(environment);
     variables.putAll(SecretVariables.readFiles(environment));
+    return variables;
+  }
+
+  Catalog openCatalog(String leaseOwner) {
+    Map<String, String> variables = resolveEnvironment();
     CatalogBuilder builder =
         Catalog.builder()
             .setWarehouse(warehouse)

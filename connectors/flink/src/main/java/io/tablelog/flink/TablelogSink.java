@@ -16,7 +16,7 @@ import org.apache.flink.types.Row;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends rows to a table exactly once, with one commit for each checkpoint that has rows. Flink
+ * Appends or upserts rows exactly once, with one commit for each checkpoint that has rows. Flink
  * requires a uid on the sink: {@code stream.sinkTo(sink).uid("clicks")}.
  */
 public abstract class TablelogSink implements Sink<Row> {
@@ -47,6 +47,7 @@ public abstract class TablelogSink implements Sink<Row> {
     private Duration leaseTimeout = DEFAULT_LEASE_TIMEOUT;
     private boolean allowsNonRestoredState;
     private boolean allowsUndoneBatches;
+    private boolean upserts;
 
     private Builder(String warehouse, String tableName) {
       this.warehouse = warehouse;
@@ -127,6 +128,16 @@ public abstract class TablelogSink implements Sink<Row> {
       return this;
     }
 
+    /**
+     * Sets whether to apply the rows as a changelog to a table with a primary key. {@code INSERT}
+     * and {@code UPDATE_AFTER} then upsert their key. {@code DELETE} deletes it, as does an {@code
+     * UPDATE_BEFORE} without an after-image of the same key. By default, the sink appends.
+     */
+    public Builder setUpsert(boolean enabled) {
+      upserts = enabled;
+      return this;
+    }
+
     /** Reads the table's schema, which the job uses until it is submitted again. */
     public TablelogSink build() {
       return new CommittingSink(loadSettings());
@@ -146,6 +157,10 @@ public abstract class TablelogSink implements Sink<Row> {
       TableConnection connection = createConnection();
       try (Catalog catalog = connection.openCatalog(TableConnection.DEFAULT_OWNER)) {
         Table table = catalog.loadTable(tableName);
+        checkArgument(
+            !upserts || table.getDefinition().findPrimaryKey().isPresent(),
+            "Table %s has no PRIMARY KEY, so the sink cannot upsert. Declare one with 'tablelog alter --primary-key'",
+            tableName);
         return new SinkSettings(
             connection,
             table.getReference(),
@@ -154,7 +169,8 @@ public abstract class TablelogSink implements Sink<Row> {
             writerId,
             leaseTimeout,
             allowsNonRestoredState,
-            allowsUndoneBatches);
+            allowsUndoneBatches,
+            upserts);
       }
     }
   }

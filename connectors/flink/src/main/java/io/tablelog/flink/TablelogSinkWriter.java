@@ -1,15 +1,15 @@
 package io.tablelog.flink;
 
+import io.grpc.Context;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
-import io.tablelog.core.schema.TableDefinition;
-import io.tablelog.parquet.write.TableWriter;
-import io.tablelog.parquet.write.WriterOptions;
+import io.tablelog.parquet.batch.RowBatch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.apache.flink.api.connector.sink2.CommittingSinkWriter;
+import org.apache.flink.metrics.groups.SinkWriterMetricGroup;
 import org.apache.flink.types.Row;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult> {
   private final TableClient client;
-  private final TableDefinition definition;
-  private final BiConsumer<TableWriter, Row> writeRecord;
+  private final BatchWriter.Factory factory;
+  private final SinkWriterMetricGroup metrics;
   private final WriterLease lease;
-  private @Nullable TableWriter files;
+  private @Nullable BatchWriter files;
   private @Nullable LeaseRenewal renewal;
   private boolean isEndOfInput;
   private boolean computesRowDigest;
@@ -30,10 +30,13 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult>
 
   /** Takes ownership of {@code client}. */
   TablelogSinkWriter(
-      TableClient client, SinkSettings settings, BiConsumer<TableWriter, Row> writeRecord) {
+      TableClient client,
+      SinkSettings settings,
+      BatchWriter.Factory factory,
+      SinkWriterMetricGroup metrics) {
     this.client = client;
-    this.definition = settings.definition();
-    this.writeRecord = writeRecord;
+    this.factory = factory;
+    this.metrics = metrics;
     this.lease = new WriterLease(client.table(), settings.leaseTimeout());
   }
 
@@ -53,17 +56,16 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult>
   public void write(Row row, Context context) throws IOException {
     if (files == null) {
       files =
-          new TableWriter(
-              definition,
-              client.table().getObjectStore(),
-              lease::allocatePath,
-              WriterOptions.DEFAULT);
-      files.shareMemoryLimit();
-      if (computesRowDigest) {
-        files.setBatchListener(rows -> rowDigest += RowDigest.computeDigest(rows));
-      }
+          factory.createWriter(
+              client.table().getObjectStore(), lease::allocatePath, this::updateRowDigest);
     }
-    writeRecord.accept(files, row);
+    files.writeRecord(row);
+  }
+
+  private void updateRowDigest(RowBatch rows) {
+    if (computesRowDigest) {
+      rowDigest += RowDigest.computeDigest(rows);
+    }
   }
 
   @Override
@@ -82,6 +84,10 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult>
       finished = FileList.of(files.finishFiles());
       files.close();
       files = null;
+    }
+    for (DataFile file : finished) {
+      metrics.getNumRecordsSendCounter().inc(file.getRowCount());
+      metrics.getNumBytesSendCounter().inc(file.getByteCount());
     }
     WriteResult result = new WriteResult(finished, lease.finishBatch(isEndOfInput), rowDigest);
     rowDigest = 0;

@@ -28,6 +28,8 @@ public final class TablelogTableFactory implements DynamicTableSinkFactory {
       ConfigOptions.key("servers").stringType().defaultValue("");
   private static final ConfigOption<Boolean> DIRECT_FALLBACK =
       ConfigOptions.key("direct-fallback").booleanType().noDefaultValue();
+  private static final ConfigOption<Boolean> UPSERT =
+      ConfigOptions.key("upsert").booleanType().noDefaultValue();
   private static final ConfigOption<String> WRITER_ID =
       ConfigOptions.key("writer-id").stringType().noDefaultValue();
   private static final ConfigOption<Duration> LEASE_TIMEOUT =
@@ -59,7 +61,7 @@ public final class TablelogTableFactory implements DynamicTableSinkFactory {
   public Set<ConfigOption<?>> optionalOptions() {
     return Sets.union(
         CONNECTION_OPTIONS,
-        Set.of(TABLE, WRITER_ID, ALLOW_NON_RESTORED_STATE, ALLOW_UNDONE_BATCHES));
+        Set.of(TABLE, UPSERT, WRITER_ID, ALLOW_NON_RESTORED_STATE, ALLOW_UNDONE_BATCHES));
   }
 
   @Override
@@ -67,19 +69,17 @@ public final class TablelogTableFactory implements DynamicTableSinkFactory {
     FlinkVersions.checkRuntimeVersion();
     FactoryUtil.TableFactoryHelper helper = FactoryUtil.createTableFactoryHelper(this, context);
     helper.validate();
-    if (context.getPrimaryKeyIndexes().length > 0) {
-      throw new ValidationException(
-          "The Tablelog sink only appends, so it cannot keep one row for each PRIMARY KEY. Remove the constraint");
-    }
     if (isPlanningAtomicReplacement()) {
       throw new ValidationException(
-          "The Tablelog sink only appends, so it cannot run REPLACE TABLE. Without atomicity, the statement would keep the former rows. Replace the table with Spark or the command line");
+          "The Tablelog sink cannot run REPLACE TABLE. Without atomicity, the statement would keep the former rows. Replace the table with Spark or the command line");
     }
     ReadableConfig options = helper.getOptions();
     String tableName =
         options.getOptional(TABLE).orElse(context.getObjectIdentifier().getObjectName());
     TablelogSink.Builder builder =
         createBuilder(options, tableName)
+            .setUpsert(
+                options.getOptional(UPSERT).orElse(context.getPrimaryKeyIndexes().length > 0))
             .setAllowNonRestoredState(options.get(ALLOW_NON_RESTORED_STATE))
             .setAllowUndoneBatches(options.get(ALLOW_UNDONE_BATCHES))
             .setConfiguration(context.getConfiguration());
@@ -88,6 +88,10 @@ public final class TablelogTableFactory implements DynamicTableSinkFactory {
     DataType rowType = context.getPhysicalRowDataType();
     SqlSchemaChecks.checkRowType(
         (RowType) rowType.getLogicalType(), settings.definition().getSchema());
+    if (settings.upserts()) {
+      SqlSchemaChecks.checkPrimaryKey(
+          context.getCatalogTable().getResolvedSchema(), settings.definition());
+    }
     return SqlSink.createSink(settings, context.getObjectIdentifier().asSummaryString(), rowType);
   }
 

@@ -20,6 +20,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.flink.configuration.Configuration;
+import org.apache.flink.metrics.groups.UnregisteredMetricsGroup;
 import org.apache.flink.runtime.client.JobStatusMessage;
 import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
@@ -88,7 +89,11 @@ abstract class FlinkFixture {
     return new TablelogSinkWriter(
         TableClient.openTable(settings, "test"),
         settings,
-        (files, row) -> files.writeRow(new RowConverter(settings.definition()).convertRow(row)));
+        BatchWriter.createAppendFactory(
+            settings.definition(),
+            (files, row) ->
+                files.writeRow(new RowConverter(settings.definition()).convertRow(row))),
+        UnregisteredMetricsGroup.createSinkWriterMetricGroup());
   }
 
   static WriteResult finishBatch(TablelogSinkWriter writer) throws IOException {

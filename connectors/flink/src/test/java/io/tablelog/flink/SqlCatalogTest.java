@@ -96,7 +96,7 @@ class SqlCatalogTest extends FlinkFixture {
           ALTER TABLE t RENAME TO t | exists already
           CREATE TABLE u (id INT) WITH ('connector' = 'datagen') | TEMPORARY TABLE
           CREATE TABLE u (id INT, twice AS id * 2) | computed
-          CREATE TABLE u (id INT PRIMARY KEY NOT ENFORCED) | PRIMARY KEY
+          CREATE TABLE u (id DOUBLE PRIMARY KEY NOT ENFORCED) | cannot be in the primary key
           CREATE TABLE u (seen TIMESTAMP(9)) | precision of 6
           CREATE TABLE u (seen TIME) | cannot store
           CREATE VIEW u AS SELECT 1 | TEMPORARY VIEW

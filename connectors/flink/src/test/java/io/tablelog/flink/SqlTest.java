@@ -60,7 +60,7 @@ class SqlTest extends FlinkFixture {
       delimiter = '|',
       textBlock =
           """
-          (id BIGINT, PRIMARY KEY (id) NOT ENFORCED) | cannot keep one row for each PRIMARY KEY
+          (id BIGINT, PRIMARY KEY (id) NOT ENFORCED) | has no PRIMARY KEY
           (id BIGINT, tag STRING) PARTITIONED BY (tag) | SupportsPartitioning
           (id BIGINT) DISTRIBUTED BY (id) INTO 2 BUCKETS | SupportsBucketing
           (id BIGINT, tag STRING METADATA) | SupportsWritingMetadata

@@ -104,7 +104,8 @@ public final class ChangeBatchBuilder {
     return new ChangeBatch(definition, rows, columnSets, operations.build());
   }
 
-  long getByteCount() {
+  /** Returns the approximate size in memory of the values so far. */
+  public long getByteCount() {
     return rows.getByteCount();
   }
 

@@ -1,0 +1,110 @@
+package io.tablelog.flink;
+
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Committed;
+import io.tablelog.client.PreviousBatch;
+import io.tablelog.client.Table;
+import io.tablelog.client.Transaction;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.store.Transfers;
+import io.tablelog.sequencer.ChangeBatch;
+import io.tablelog.sequencer.ChangeBatchParts;
+import io.tablelog.sequencer.KeyedTable;
+import io.tablelog.sequencer.ShardedCommit;
+import io.tablelog.storage.StorageException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Commits the chunks of {@link ChangeWriter}s as one change batch. A batch that exceeds {@code
+ * shardByteCount} is divided by key into temporary files, so that the heap holds one shard at a
+ * time.
+ */
+record ChangeCommit(Table table, Map<String, String> environment, long shardByteCount) {
+  /** With {@link #CHANGE_OVERHEAD_BYTE_COUNT}, a shard has fewer than 1,050,000 changes. */
+  static final long DEFAULT_SHARD_BYTE_COUNT = 128 << 20;
+
+  private static final int CHANGE_OVERHEAD_BYTE_COUNT = 128;
+  private static final int READ_THREAD_COUNT = 8;
+  private static final Logger LOG = LoggerFactory.getLogger(ChangeCommit.class);
+
+  /** A chunk of an uncommitted batch has been deleted. */
+  static final class MissingChunkException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    MissingChunkException(String path) {
+      super("The uploaded changes at path=" + path + " do not exist");
+    }
+  }
+
+  /** Reports a duplicate if any batch has the number of {@code id}, whatever its source id. */
+  Committed commitChunks(List<DataFile> chunks, BatchId id) {
+    Optional<Committed> original = findOriginal(id);
+    if (original.isPresent()) {
+      return original.get();
+    }
+    try {
+      Committed committed = sendCommit(chunks, id);
+      deleteChunks(chunks);
+      return committed;
+    } catch (MissingChunkException e) {
+      // An earlier attempt that is still running deletes the chunks after its commit.
+      return findOriginal(id).orElseThrow(() -> e);
+    }
+  }
+
+  private Optional<Committed> findOriginal(BatchId id) {
+    return table.findBatch(id).map(original -> new Committed(original.version(), true));
+  }
+
+  private Committed sendCommit(List<DataFile> chunks, BatchId id) {
+    PreviousBatch previous =
+        table
+            .findLastBatch(id.writerId())
+            .filter(last -> last.batch().batchNumber() == id.batchNumber() - 1)
+            .map(last -> PreviousBatch.of(last.batch()))
+            .orElse(PreviousBatch.NONE);
+    long byteCount =
+        chunks.stream()
+            .mapToLong(
+                chunk -> chunk.getByteCount() + chunk.getRowCount() * CHANGE_OVERHEAD_BYTE_COUNT)
+            .sum();
+    if (byteCount <= shardByteCount) {
+      ChangeBatch changes =
+          ChangeBatchParts.concatBatches(
+              Transfers.runOnThreads(chunks, READ_THREAD_COUNT, this::readChunk));
+      return KeyedTable.of(table, environment).commitBatch(changes, id, previous);
+    }
+    try (FileStores fileStores = new FileStores(environment);
+        SpilledShards shards =
+            new SpilledShards(
+                table.getObjectStore(),
+                fileStores,
+                Math.toIntExact(byteCount / shardByteCount + 1))) {
+      chunks.forEach(chunk -> shards.addChanges(readChunk(chunk)));
+      try (Transaction transaction = table.beginTransaction()) {
+        return new ShardedCommit(table, transaction, shards).commitBatch(id, previous, () -> {});
+      }
+    }
+  }
+
+  private ChangeBatch readChunk(DataFile chunk) {
+    return ChangeBatch.fromBytes(
+        Transfers.awaitResult(table.getObjectStore().getObject(chunk.getPath()))
+            .orElseThrow(() -> new MissingChunkException(chunk.getPath()))
+            .bytes());
+  }
+
+  private void deleteChunks(List<DataFile> chunks) {
+    try {
+      Transfers.awaitResult(
+          table.getObjectStore().deleteObjects(chunks.stream().map(DataFile::getPath).toList()));
+    } catch (StorageException e) {
+      LOG.debug("Cleanup will delete the uploaded changes after their lease closes", e);
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package io.tablelog.flink;
+
+import com.google.common.collect.Streams;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.TableDefinition;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.api.dag.Transformation;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
+import org.apache.flink.streaming.api.operators.ChainingStrategy;
+import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
+import org.apache.flink.streaming.api.transformations.PhysicalTransformation;
+import org.apache.flink.streaming.api.transformations.UnionTransformation;
+import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
+import org.apache.flink.table.connector.RuntimeConverter;
+import org.apache.flink.table.connector.sink.DynamicTableSink.DataStructureConverter;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.types.logical.RowType;
+import org.apache.flink.types.Row;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the rows of a changelog, and passes them to a {@link ChangeRouter}. The operator has no
+ * state, because it emits all changes before each checkpoint barrier.
+ */
+abstract class ChangeOperator<T> extends AbstractStreamOperator<Row>
+    implements OneInputStreamOperator<T, Row> {
+  private static final long serialVersionUID = 1;
+
+  final TableDefinition definition;
+  transient ChangeRouter router;
+
+  @SuppressWarnings("NullAway.Init")
+  private ChangeOperator(TableDefinition definition) {
+    this.definition = definition;
+  }
+
+  /** Returns the batches of {@code rows}, partitioned by key. */
+  static <T> DataStream<Row> shuffleChanges(
+      DataStream<T> rows, @Nullable String uid, Supplier<ChangeOperator<T>> createOperator) {
+    return WriterSelector.partitionBatches(addOperators(rows, uid, createOperator));
+  }
+
+  /** Each operator has the parallelism of its input, because a rebalance would reorder changes. */
+  @SuppressWarnings("unchecked")
+  private static <T> DataStream<Row> addOperators(
+      DataStream<T> rows, @Nullable String uid, Supplier<ChangeOperator<T>> createOperator) {
+    Transformation<T> input = rows.getTransformation();
+    if (input instanceof UnionTransformation) {
+      return Streams.mapWithIndex(
+              input.getInputs().stream(),
+              (branch, index) ->
+                  addOperators(
+                      new DataStream<>(rows.getExecutionEnvironment(), (Transformation<T>) branch),
+                      uid == null ? null : uid + "-" + index,
+                      createOperator))
+          .reduce((first, second) -> first.union(second))
+          .orElseThrow();
+    }
+    DataStream<Row> batches =
+        rows.transform("Tablelog changes", WriterSelector.RECORD_TYPE, createOperator.get());
+    var operator = (PhysicalTransformation<Row>) batches.getTransformation();
+    operator.setParallelism(input.getParallelism(), input.isParallelismConfigured());
+    operator.setChainingStrategy(ChainingStrategy.ALWAYS);
+    if (uid != null) {
+      operator.setUid(uid);
+    }
+    return batches;
+  }
+
+  @Override
+  public void open() {
+    router = new ChangeRouter(definition, batch -> output.collect(new StreamRecord<>(batch)));
+  }
+
+  @Override
+  public void prepareSnapshotPreBarrier(long checkpointId) {
+    router.flushChanges();
+  }
+
+  @Override
+  public void finish() {
+    router.flushChanges();
+  }
+
+  /** Takes the rows of the DataStream API. */
+  static final class ForDataStream extends ChangeOperator<Row> {
+    private static final long serialVersionUID = 1;
+
+    private transient RowConverter converter;
+    private transient TypeSerializer<Row> serializer;
+
+    @SuppressWarnings("NullAway.Init")
+    ForDataStream(TableDefinition definition) {
+      super(definition);
+    }
+
+    @Override
+    public void open() {
+      super.open();
+      converter = new RowConverter(definition);
+      serializer = getOperatorConfig().getTypeSerializerIn(0, getUserCodeClassloader());
+    }
+
+    @Override
+    public void processElement(StreamRecord<Row> record) {
+      // A positional row gets the names of its type from the serializer, which object reuse skips.
+      Row row =
+          getExecutionConfig().isObjectReuseEnabled()
+              ? serializer.copy(record.getValue())
+              : record.getValue();
+      BitSet namedColumns = new BitSet();
+      @Nullable Object[] values = converter.convertChange(row, namedColumns);
+      router.addChange(
+          row.getKind(),
+          namedColumns.toByteArray(),
+          batch -> {
+            for (int index = 0; index < values.length; index++) {
+              batch.getColumn(index).appendObject(values[index]);
+            }
+            batch.finishRows(1);
+          });
+    }
+  }
+
+  /** Takes the rows of Flink SQL. */
+  static final class ForSql extends ChangeOperator<RowData> {
+    private static final long serialVersionUID = 1;
+
+    private final RowType rowType;
+    private final List<DataStructureConverter> fieldConverters;
+    private final byte[] namedColumns;
+    private transient RowDataConverter converter;
+
+    @SuppressWarnings("NullAway.Init")
+    ForSql(
+        TableDefinition definition,
+        RowType rowType,
+        List<DataStructureConverter> fieldConverters,
+        BitSet namedColumns) {
+      super(definition);
+      this.rowType = rowType;
+      this.fieldConverters = fieldConverters;
+      this.namedColumns = namedColumns.toByteArray();
+    }
+
+    @Override
+    public void open() {
+      super.open();
+      fieldConverters.forEach(
+          field -> field.open(RuntimeConverter.Context.create(getUserCodeClassloader())));
+      List<Field> fields = ChangeRouter.createBatch(definition).getFields();
+      converter =
+          new RowDataConverter(
+              fields.subList(0, definition.getSchema().getFields().size()),
+              rowType,
+              fieldConverters);
+    }
+
+    @Override
+    public void processElement(StreamRecord<RowData> record) {
+      RowData row = record.getValue();
+      router.addChange(row.getRowKind(), namedColumns, batch -> converter.appendRow(batch, row));
+    }
+  }
+}

@@ -1,0 +1,249 @@
+package io.tablelog.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Committed;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.testing.Examples;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.apache.flink.api.common.typeinfo.TypeInformation;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.table.api.TableEnvironment;
+import org.apache.flink.types.Row;
+import org.apache.flink.types.RowKind;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Tag("slow")
+class UpsertSinkTest extends KeyedTableFixture {
+  private static final TypeInformation<Row> ROW_TYPE =
+      Types.ROW_NAMED(new String[] {"tag", "id"}, Types.STRING, Types.LONG);
+
+  private void runJob(TypeInformation<Row> type, Row... rows) throws Exception {
+    StreamExecutionEnvironment environment =
+        createEnvironment(Map.of("pipeline.object-reuse", "true"));
+    environment
+        .fromData(List.of(rows), type)
+        .setParallelism(1)
+        .sinkTo(createSink().setUpsert(true).build())
+        .uid("sink");
+    environment.execute();
+  }
+
+  /** Returns an upsert, a delete, or an update that may change the key. */
+  private static List<Row> generateEvent(long eventId) {
+    SplittableRandom random = new SplittableRandom(eventId);
+    long key = random.nextLong(20);
+    return switch (random.nextInt(4)) {
+      case 0 -> List.of(Row.ofKind(RowKind.DELETE, null, key));
+      case 1 ->
+          List.of(
+              Row.ofKind(RowKind.UPDATE_BEFORE, "old", key),
+              Row.ofKind(RowKind.UPDATE_AFTER, "tag-" + eventId, key + random.nextInt(2)));
+      default -> List.of(Row.of("tag-" + eventId, key));
+    };
+  }
+
+  private void assertEventsBelow(long eventCount) {
+    Map<Object, String> expected = new HashMap<>();
+    for (long eventId = 0; eventId < eventCount; eventId++) {
+      for (Row row : generateEvent(eventId)) {
+        expected.remove(row.getField(1));
+        if (row.getKind() == RowKind.INSERT || row.getKind() == RowKind.UPDATE_AFTER) {
+          expected.put(
+              row.getField(1), "[%s, %s, null]".formatted(row.getField(1), row.getField(0)));
+        }
+      }
+    }
+    assertThat(readRows(table)).containsExactlyInAnyOrderElementsOf(expected.values());
+  }
+
+  private SequenceJob startJob(
+      int parallelism, Map<String, String> checkpoints, @Nullable String savepoint)
+      throws Exception {
+    Map<String, String> settings = new HashMap<>(checkpoints);
+    if (savepoint != null) {
+      settings.put("execution.state-recovery.path", savepoint);
+    }
+    return SequenceJob.startJob(
+        ids -> {
+          ids.getTransformation().setParallelism(1);
+          ids.<Row>flatMap(
+                  (id, output) -> generateEvent(id.<Long>getFieldAs(0)).forEach(output::collect),
+                  ROW_TYPE)
+              .setParallelism(1)
+              .sinkTo(createSink().setUpsert(true).setWriterId("cdc").build())
+              .uid("sink")
+              .setParallelism(parallelism);
+        },
+        settings);
+  }
+
+  /** Returns the savepoint of a cancelled job, with two pending batches of 60 events in total. */
+  private String createPendingBatches() throws Exception {
+    SequenceJob job = startJob(3, SequenceJob.HOURLY_CHECKPOINTS, null);
+    job.emitIdsBelow(30);
+    job.takeSavepoint(directory);
+    job.emitIdsBelow(60);
+    String savepoint = job.takeSavepoint(directory);
+    job.cancelJob();
+    assertThat(readRows(table)).isEmpty();
+    return savepoint;
+  }
+
+  @Test
+  void appliesChangesInOrderAndKeepsOmittedColumns() throws Exception {
+    for (long id : List.of(2L, 3L, 5L)) {
+      upsertRow(table, Map.of("id", id, "tag", "old", "city", "Oslo"));
+    }
+    long version = table.getSnapshot().getVersion();
+    runJob(
+        ROW_TYPE,
+        Row.of("a", 1L),
+        Row.ofKind(RowKind.DELETE, null, 1L),
+        Row.ofKind(RowKind.DELETE, null, 2L),
+        Row.of("b", 2L),
+        Row.ofKind(RowKind.UPDATE_BEFORE, "old", 3L),
+        Row.ofKind(RowKind.UPDATE_BEFORE, "old", 5L),
+        Row.ofKind(RowKind.UPDATE_AFTER, "c", 3L),
+        Row.ofKind(RowKind.UPDATE_AFTER, "d", 3L),
+        Row.ofKind(RowKind.UPDATE_AFTER, "moved", 6L));
+    assertThat(readRows(table))
+        .containsExactlyInAnyOrder("[2, b, null]", "[3, d, Oslo]", "[6, moved, null]");
+    assertThat(table.getSnapshot().getVersion()).isEqualTo(version + 1);
+    assertThat(table.getLeases()).noneMatch(lease -> lease.owner().startsWith("flink job"));
+  }
+
+  @Test
+  void matchesTheModelThroughRescalingAndFailovers() throws Exception {
+    String first = createPendingBatches();
+    SequenceJob job = startJob(1, SequenceJob.FREQUENT_CHECKPOINTS, first);
+    job.emitIdsBelow(75);
+    job.injectFailures(2);
+    job.emitIdsBelow(80);
+    String second = job.stopJob(directory, false);
+    assertEventsBelow(80);
+
+    startJob(4, SequenceJob.FREQUENT_CHECKPOINTS, second).finishJob();
+    assertEventsBelow(SequenceJob.ROW_COUNT);
+    assertThatThrownBy(() -> startJob(2, SequenceJob.FREQUENT_CHECKPOINTS, first).finishJob())
+        .hasStackTraceContaining("newer batches of this writer");
+    assertThatThrownBy(() -> startJob(2, SequenceJob.FREQUENT_CHECKPOINTS, null).finishJob())
+        .hasStackTraceContaining("newer batches of this writer");
+    assertEventsBelow(SequenceJob.ROW_COUNT);
+  }
+
+  @Test
+  void failsIfPendingChangesWereDeleted() throws Exception {
+    String savepoint = createPendingBatches();
+    MoreFiles.deleteRecursively(Path.of(table.getLocation(), "data"));
+    assertThatThrownBy(() -> startJob(2, SequenceJob.FREQUENT_CHECKPOINTS, savepoint).finishJob())
+        .hasStackTraceContaining("batchNumber=0 of writerId=cdc")
+        .hasStackTraceContaining("Replay the input");
+    assertThat(readRows(table)).isEmpty();
+  }
+
+  @Test
+  void failsBeforeTheCheckpointIfTheKeyChanges() throws Exception {
+    SequenceJob job = startJob(2, SequenceJob.FREQUENT_CHECKPOINTS, null);
+    table.alterTable(SchemaChange.dropPrimaryKey());
+    assertThatThrownBy(job::finishJob)
+        .hasStackTraceContaining("changed after the job was submitted");
+  }
+
+  @Test
+  void deletesByKeyAloneAndIgnoresLateUpserts() throws Exception {
+    catalog.dropTable("t");
+    table =
+        catalog.createTable(
+            "t",
+            TableDefinition.parseText("id bigint, day int not null, seen bigint", "day")
+                .withPrimaryKey(List.of("id"), "seen"));
+    TypeInformation<Row> type = Types.ROW(Types.LONG, Types.INT, Types.LONG);
+    runJob(type, Row.of(1L, 7, 10L), Row.of(2L, 7, 10L));
+    runJob(type, Row.ofKind(RowKind.DELETE, 1L, null, 30L), Row.of(1L, 8, 20L), Row.of(2L, 8, 20L));
+    assertThat(readRows(table)).containsExactly("[2, 8, 20]");
+    assertThatThrownBy(() -> runJob(type, Row.of(3L, null, 1L)))
+        .hasStackTraceContaining("cannot be null");
+    assertThatThrownBy(
+            () ->
+                runJob(
+                    Types.ROW_NAMED(new String[] {"id", "seen"}, Types.LONG, Types.LONG),
+                    Row.of(3L, 1L)))
+        .hasStackTraceContaining("lacks the required field");
+  }
+
+  @Test
+  void commitsALargeBatchInShardsAsOneVersion() {
+    List<DataFile> chunks = new ArrayList<>();
+    WriterLease lease = new WriterLease(table, Duration.ofDays(1));
+    for (long start = 0; start < 100; start += 25) {
+      ChangeWriter writer =
+          new ChangeWriter(
+              table.getDefinition(), table.getObjectStore(), lease::allocatePath, rows -> {});
+      ChangeRouter router = new ChangeRouter(table.getDefinition(), writer::writeRecord);
+      for (long eventId = start; eventId < start + 25; eventId++) {
+        for (Row row : generateEvent(eventId)) {
+          router.addChange(
+              row.getKind(),
+              new byte[] {0b11},
+              batch -> {
+                batch.getColumn(0).appendObject(row.getField(1));
+                batch.getColumn(1).appendObject(row.getField(0));
+                batch.getColumn(2).appendNull();
+                batch.finishRows(1);
+              });
+        }
+      }
+      router.flushChanges();
+      chunks.addAll(writer.finishFiles());
+    }
+    ChangeCommit commit = new ChangeCommit(table, Map.of(), 2000);
+    Committed committed = commit.commitChunks(chunks, BatchId.of("w", 0));
+    assertEventsBelow(100);
+    assertThat(table.getSnapshot().getFileCount()).isGreaterThan(1);
+    assertThat(table.getSnapshotAt(committed.version() - 1).getFileCount()).isZero();
+    assertThat(commit.commitChunks(chunks, BatchId.of("w", 0)))
+        .isEqualTo(new Committed(committed.version(), true));
+    assertThat(chunks).noneMatch(chunk -> Files.exists(Path.of(table.getLocation(chunk))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"STREAMING", "BATCH"})
+  void upsertsInSql(String mode) throws Exception {
+    TableEnvironment session = createSession(Map.of("execution.runtime-mode", mode));
+    for (String statement :
+        Examples.readBlocks("docs/flink-upserts.md", "sql").get(0).strip().split(";")) {
+      session.executeSql(statement).await();
+    }
+    assertThat(readRows(catalog.loadTable("totals")))
+        .containsExactlyInAnyOrder("[home, 2, kept]", "[cart, 1, null]");
+
+    session
+        .executeSql(
+            "INSERT INTO t /*+ OPTIONS('upsert' = 'false') */ VALUES (1, 'a', 'b'), (1, 'a', 'b')")
+        .await();
+    assertThat(readRows(table)).hasSize(2);
+    session.executeSql(
+        "CREATE TEMPORARY TABLE other (id BIGINT, tag STRING PRIMARY KEY NOT ENFORCED) WITH ('connector' = 'tablelog', 'warehouse' = '%s', 'table' = 't')"
+            .formatted(getWarehouse()));
+    assertThatThrownBy(() -> session.executeSql("INSERT INTO other VALUES (1, 'a')"))
+        .hasStackTraceContaining("expected the table's, [id]");
+  }
+}

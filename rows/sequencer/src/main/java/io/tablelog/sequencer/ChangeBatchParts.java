@@ -1,0 +1,78 @@
+package io.tablelog.sequencer;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.ImmutableIntArray;
+import io.tablelog.parquet.batch.RowBatch;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Concatenates and splits change batches. Internal to Tablelog's modules. */
+public final class ChangeBatchParts {
+  private ChangeBatchParts() {}
+
+  /** Returns the changes of {@code parts} in order. They must be built for one definition. */
+  public static ChangeBatch concatBatches(List<ChangeBatch> parts) {
+    ChangeBatch first = parts.get(0);
+    if (parts.size() == 1) {
+      return first;
+    }
+    ChangeBatch.checkSize(
+        parts.stream().mapToLong(ChangeBatch::getChangeCount).sum(),
+        parts.stream().mapToLong(ChangeBatch::getByteCount).sum());
+    RowBatch rows = new RowBatch(first.getRows().getFields());
+    List<BitSet> columnSets =
+        parts.stream().flatMap(part -> part.getColumnSets().stream()).distinct().toList();
+    ImmutableIntArray.Builder operations = ImmutableIntArray.builder();
+    for (ChangeBatch part : parts) {
+      checkArgument(
+          part.getDefinition().equals(first.getDefinition()),
+          "The parts of a change batch have different table definitions");
+      rows.appendRange(part.getRows(), 0, part.getChangeCount());
+      int[] setIndexes = part.getColumnSets().stream().mapToInt(columnSets::indexOf).toArray();
+      for (int index = 0; index < part.getChangeCount(); index++) {
+        int operation = part.getOperation(index);
+        operations.add(operation == ChangeBatch.DELETE ? operation : setIndexes[operation]);
+      }
+    }
+    return new ChangeBatch(first.getDefinition(), rows, columnSets, operations.build());
+  }
+
+  /**
+   * Returns the non-empty shards of {@code batch} by index. Within a process, a key has the same
+   * index in every batch of one definition. The changes of a key keep their order.
+   */
+  public static Map<Integer, ChangeBatch> splitByKey(ChangeBatch batch, int shardCount) {
+    @Nullable Object[] key = new Object[batch.getDefinition().getKeyFields().size()];
+    Map<Integer, ImmutableIntArray.Builder> indexesByShard = new HashMap<>();
+    for (int index = 0; index < batch.getChangeCount(); index++) {
+      for (int column = 0; column < key.length; column++) {
+        key[column] = batch.getRows().getColumn(column).getObject(index);
+      }
+      indexesByShard
+          .computeIfAbsent(
+              Hashing.consistentHash(Arrays.deepHashCode(key), shardCount),
+              unused -> ImmutableIntArray.builder())
+          .add(index);
+    }
+    return Map.copyOf(
+        Maps.transformValues(
+            indexesByShard, indexes -> selectChanges(batch, indexes.build().toArray())));
+  }
+
+  private static ChangeBatch selectChanges(ChangeBatch batch, int[] indexes) {
+    RowBatch rows = new RowBatch(batch.getRows().getFields());
+    rows.appendSelection(batch.getRows(), indexes, 0, indexes.length);
+    return new ChangeBatch(
+        batch.getDefinition(),
+        rows,
+        batch.getColumnSets(),
+        ImmutableIntArray.copyOf(Arrays.stream(indexes).map(batch::getOperation)));
+  }
+}
