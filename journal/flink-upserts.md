@@ -14,4 +14,6 @@ The committer is one task, which bounds a job's rate. A batch that exceeds one s
 
 Discarding before-images leaves the old row when an update changes a key. Applying each as a delete loses the row id and the omitted columns. The writer therefore holds a before-image until the key's next change or the checkpoint.
 
+A pending batch that named a dropped column was refused forever, although no source could replay it. The committer now omits such fields, as a commit before the drop would have.
+
 Pending batches have state version 3, so that an earlier connector refuses them instead of committing uploaded changes as data files.

@@ -6,6 +6,7 @@ import io.tablelog.client.PreviousBatch;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.sequencer.ChangeBatch;
@@ -16,6 +17,7 @@ import io.tablelog.storage.StorageException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,6 +70,9 @@ record ChangeCommit(Table table, Map<String, String> environment, long shardByte
             .filter(last -> last.batch().batchNumber() == id.batchNumber() - 1)
             .map(last -> PreviousBatch.of(last.batch()))
             .orElse(PreviousBatch.NONE);
+    TableDefinition current = table.getSnapshot().getDefinition();
+    Function<DataFile, ChangeBatch> readChanges =
+        chunk -> ChangeBatchParts.omitDroppedFields(readChunk(chunk), current);
     long byteCount =
         chunks.stream()
             .mapToLong(
@@ -76,7 +81,7 @@ record ChangeCommit(Table table, Map<String, String> environment, long shardByte
     if (byteCount <= shardByteCount) {
       ChangeBatch changes =
           ChangeBatchParts.concatBatches(
-              Transfers.runOnThreads(chunks, READ_THREAD_COUNT, this::readChunk));
+              Transfers.runOnThreads(chunks, READ_THREAD_COUNT, readChanges));
       return KeyedTable.of(table, environment).commitBatch(changes, id, previous);
     }
     try (FileStores fileStores = new FileStores(environment);
@@ -85,7 +90,7 @@ record ChangeCommit(Table table, Map<String, String> environment, long shardByte
                 table.getObjectStore(),
                 fileStores,
                 Math.toIntExact(byteCount / shardByteCount + 1))) {
-      chunks.forEach(chunk -> shards.addChanges(readChunk(chunk)));
+      chunks.forEach(chunk -> shards.addChanges(readChanges.apply(chunk)));
       try (Transaction transaction = table.beginTransaction()) {
         return new ShardedCommit(table, transaction, shards).commitBatch(id, previous, () -> {});
       }

@@ -42,10 +42,12 @@ abstract class FlinkFixture {
 
   @BeforeAll
   static void startCluster() throws Exception {
+    Configuration configuration = createConfiguration();
+    configuration.setString("metrics.reporter.test.factory.class", MetricCollector.class.getName());
     cluster =
         new MiniCluster(
             new MiniClusterConfiguration.Builder()
-                .setConfiguration(createConfiguration())
+                .setConfiguration(configuration)
                 .setNumSlotsPerTaskManager(8)
                 .build());
     cluster.start();

@@ -7,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Committed;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.testing.Examples;
@@ -61,6 +62,11 @@ class UpsertSinkTest extends KeyedTableFixture {
   }
 
   private void assertEventsBelow(long eventCount) {
+    assertThat(readRows(table))
+        .containsExactlyInAnyOrderElementsOf(computeRows(eventCount).values());
+  }
+
+  private static Map<Object, String> computeRows(long eventCount) {
     Map<Object, String> expected = new HashMap<>();
     for (long eventId = 0; eventId < eventCount; eventId++) {
       for (Row row : generateEvent(eventId)) {
@@ -71,7 +77,7 @@ class UpsertSinkTest extends KeyedTableFixture {
         }
       }
     }
-    assertThat(readRows(table)).containsExactlyInAnyOrderElementsOf(expected.values());
+    return expected;
   }
 
   private SequenceJob startJob(
@@ -157,6 +163,73 @@ class UpsertSinkTest extends KeyedTableFixture {
         .hasStackTraceContaining("batchNumber=0 of writerId=cdc")
         .hasStackTraceContaining("Replay the input");
     assertThat(readRows(table)).isEmpty();
+  }
+
+  @Test
+  void commitsPendingBatchesWithoutADroppedColumn() throws Exception {
+    String savepoint = createPendingBatches();
+    table.alterTable(
+        SchemaChange.dropColumn("tag"), SchemaChange.addColumn("tag", PrimitiveType.STRING));
+    SequenceJob job = startJob(2, SequenceJob.FREQUENT_CHECKPOINTS, savepoint);
+    job.waitUntil(() -> table.findBatch(BatchId.of("cdc", 1)).isPresent());
+    assertThat(readRows(table))
+        .containsExactlyInAnyOrderElementsOf(
+            computeRows(60).keySet().stream().map("[%s, null, null]"::formatted).toList());
+  }
+
+  @Test
+  void keepsPendingBatchesUntilTheirKeyIsDeclaredAgain() throws Exception {
+    String savepoint = createPendingBatches();
+    table.alterTable(SchemaChange.dropPrimaryKey(), SchemaChange.setPrimaryKey(List.of("tag")));
+    assertThatThrownBy(
+            () -> startJob(2, SequenceJob.FREQUENT_CHECKPOINTS, savepoint).waitUntil(() -> false))
+        .hasStackTraceContaining("primary key or sequence column differs");
+    table.alterTable(SchemaChange.setPrimaryKey(List.of("id")));
+    startJob(2, SequenceJob.FREQUENT_CHECKPOINTS, savepoint).finishJob();
+    assertEventsBelow(SequenceJob.ROW_COUNT);
+  }
+
+  @Test
+  void keepsTheColumnListOfEachStatementInASet() throws Exception {
+    upsertRow(table, Map.of("id", 1, "tag", "old", "city", "Oslo"));
+    upsertRow(table, Map.of("id", 2, "tag", "old", "city", "Oslo"));
+    TableEnvironment session = createSession(Map.of());
+    session.executeSql(
+        "CREATE TEMPORARY VIEW input AS SELECT CAST(id AS BIGINT) id, CAST(NULLIF(text, '') AS STRING) text FROM (VALUES (1, 'new'), (2, 'Rome'), (3, '')) v(id, text)");
+    session
+        .createStatementSet()
+        .addInsertSql("INSERT INTO t (id, tag) SELECT id, text FROM input WHERE id < 2")
+        .addInsertSql("INSERT INTO t (id, city) SELECT id, text FROM input WHERE id > 1")
+        .execute()
+        .await();
+    assertThat(readRows(table))
+        .containsExactlyInAnyOrder("[1, new, Oslo]", "[2, old, Rome]", "[3, null, null]");
+  }
+
+  @Test
+  void keepsTheOrderOfAKeyAcrossTheChunksOfOneCheckpoint() throws Exception {
+    StreamExecutionEnvironment environment = createEnvironment(Map.of());
+    environment
+        .fromSequence(0, 299)
+        .setParallelism(1)
+        .map(id -> Row.of(id < 298 ? id + "x".repeat(200_000) : "last", id % 2), ROW_TYPE)
+        .setParallelism(1)
+        .sinkTo(createSink().setUpsert(true).build())
+        .uid("sink");
+    environment.execute();
+    assertThat(readRows(table)).containsExactlyInAnyOrder("[0, last, null]", "[1, last, null]");
+  }
+
+  @Test
+  void reportsItsProgress() throws Exception {
+    SequenceJob job = startJob(1, SequenceJob.FREQUENT_CHECKPOINTS, null);
+    job.emitIdsBelow(1);
+    job.waitUntil(() -> MetricCollector.sumValues(job.getJobId(), "lastCommittedVersion") > 0);
+    assertThat(MetricCollector.sumValues(job.getJobId(), "lastCommittedVersion"))
+        .isEqualTo(table.findLastBatch("cdc").orElseThrow().version());
+    assertThat(MetricCollector.sumValues(job.getJobId(), "numRecordsSend")).isPositive();
+    assertThat(MetricCollector.sumValues(job.getJobId(), "numBytesSend")).isPositive();
+    job.waitUntil(() -> MetricCollector.sumValues(job.getJobId(), "millisSinceLastCommit") > 0);
   }
 
   @Test

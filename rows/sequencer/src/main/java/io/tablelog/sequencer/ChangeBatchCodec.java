@@ -82,7 +82,11 @@ final class ChangeBatchCodec {
       for (int setCount = input.readUInt32(); columnSets.size() < setCount; ) {
         BitSet columns = new BitSet();
         for (int remainingCount = input.readUInt32(); remainingCount > 0; remainingCount--) {
-          columns.set(fieldIds.indexOf(input.readUInt32()));
+          int index = fieldIds.indexOf(input.readUInt32());
+          // Only a target may lack a named column.
+          if (index >= 0 || target == null) {
+            columns.set(index);
+          }
         }
         columnSets.add(columns);
       }

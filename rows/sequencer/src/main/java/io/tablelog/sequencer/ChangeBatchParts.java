@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.ImmutableIntArray;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.jobs.StreamSchemas;
 import io.tablelog.parquet.batch.RowBatch;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -13,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Concatenates and splits change batches. Internal to Tablelog's modules. */
+/** Concatenates, projects and splits change batches. Internal to Tablelog's modules. */
 public final class ChangeBatchParts {
   private ChangeBatchParts() {}
 
@@ -42,6 +44,21 @@ public final class ChangeBatchParts {
       }
     }
     return new ChangeBatch(first.getDefinition(), rows, columnSets, operations.build());
+  }
+
+  /**
+   * Returns {@code batch} without the fields that its table has dropped, which has the effect of a
+   * commit before the drop. A batch for another key than that of {@code current} is unchanged.
+   */
+  public static ChangeBatch omitDroppedFields(ChangeBatch batch, TableDefinition current) {
+    TableDefinition original = batch.getDefinition();
+    return StreamSchemas.findReplacedField(original.getSchema(), current.getSchema()).isPresent()
+            && current
+                .findPrimaryKey()
+                .filter(original.findPrimaryKey().orElseThrow()::hasColumnsOf)
+                .isPresent()
+        ? ChangeBatchCodec.decodeBatch(batch.toBytes(), current)
+        : batch;
   }
 
   /**
