@@ -1,9 +1,11 @@
-# Iceberg 1.10 misses the rows of a file outside the sample
+# Iceberg's Java reader missed the rows of a file outside the sample
 
-**Symptom.** Iceberg 1.10 or earlier filters a misread file wrongly if no inspection has found it. That takes a table beyond the export's sample size, and a file from an earlier release, another Parquet writer or `migrate --inspect-sample`.
+**Symptom.** Iceberg 1.10 or earlier filtered a misread file wrongly if no inspection had found it. That took a table beyond the export's sample size, and a file from an earlier release, another Parquet writer or `migrate --inspect-sample`.
+Any version did so on a standalone export, and after the manifest of such a file had been rewritten, unless the file was imported.
 
-**Cause.** An export that skips a file selects server planning, which those clients lack. It refuses them only for a known defect.
+**Cause.** An export that skips a file selects server planning, which old clients and other catalogs lack. They were refused only for a known defect. A rewritten manifest kept the earlier finding only for imported files.
 
-**Status.** Open. Refusing them for any skipped file would also refuse Trino, which reads such files correctly, on large tables without any defect. A complete inspection in the background, with a stored result, would close it.
+**Fix.** They are refused for any skipped file, and a manifest keeps the finding while it has an earlier file whose name is not exact. The refusal also hits large tables without a defect, and a Trino that uses Iceberg 1.10 or earlier, which can send the exemption header. Trino 483 uses 1.11.
+A complete inspection in the background would avoid that, but would read every file once, and needs a stored result.
 
-**Test.** `IcebergInspectionTest.refusesAClientWithoutServerPlanningForAnUninspectedFile`.
+**Test.** `IcebergInspectionTest`.

@@ -11,12 +11,12 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.format.ExactFileNames;
 import io.tablelog.storage.ObjectNotFoundException;
 import io.tablelog.storage.ObjectStore;
-import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
@@ -36,10 +36,7 @@ final class IcebergInspectionTest extends ServerFixture {
     assertThat(listReadsOfNewServer()).containsOnly(kept.getPath(), removed.getPath());
 
     DataFile added = appendFile(table);
-    try (Transaction transaction = table.beginTransaction()) {
-      transaction.removeFiles(Set.of(removed));
-      transaction.commitWithoutBatchId();
-    }
+    removeFile(table, removed);
 
     assertThat(listReadsOfNewServer()).containsOnly(added.getPath());
   }
@@ -69,20 +66,71 @@ final class IcebergInspectionTest extends ServerFixture {
 
     String response = fetchLoadResponse("Apache Iceberg 1.10.1");
 
-    KnownBugs.expectFailure(
-        "iceberg-old-reader-misses-unsampled-rows",
-        () -> assertThat(response).contains("BadRequestException"));
+    assertThat(response).contains("BadRequestException", "Iceberg 1.11", "compact --all");
+  }
+
+  @Test
+  void keepsServerPlanningUntilTheUninspectedFileIsRemoved() throws Exception {
+    Table table =
+        closeLater(configureClient().build())
+            .createTable(TABLE, TableDefinition.parseText("score double"));
+    DataFile uninspected = appendFile(table, 1L << 60, path -> path);
+    DataFile exact = appendFile(table, 100, ExactFileNames::derivePath);
+    appendFile(table, 100, ExactFileNames::derivePath);
+    assertThat(fetchLoadResponse("Apache Iceberg 1.12.0")).contains("scan-planning-mode");
+
+    removeFile(table, exact);
+    assertThat(fetchLoadResponse("Apache Iceberg 1.12.0")).contains("scan-planning-mode");
+
+    removeFile(table, uninspected);
+    assertThat(fetchLoadResponse("Apache Iceberg 1.10.1")).contains("metadata-location");
+  }
+
+  @Test
+  void refusesAStandaloneExportOfAnUninspectedFile() throws Exception {
+    Table table =
+        closeLater(configureClient().build())
+            .createTable(
+                TABLE,
+                TableDefinition.parseText("score double")
+                    .withProperties(Map.of("retention", "36500d")));
+    appendFile(table, 1L << 60, path -> path);
+    TableServer server = closeLater(TableServer.startServer(configureServer().build()));
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(
+                URI.create(
+                    server.getHttpUri()
+                        + "/iceberg/v1/namespaces/default/tables/"
+                        + TABLE
+                        + "/export"))
+            .POST(HttpRequest.BodyPublishers.noBody());
+
+    assertThat(sendRequest(request)).contains("BadRequestException", "compact --all");
+    assertThat(sendRequest(request.header("X-Tablelog-Accept-All-Files", "true")))
+        .contains("metadata-location");
+  }
+
+  private static void removeFile(Table table, DataFile file) {
+    try (Transaction transaction = table.beginTransaction()) {
+      transaction.removeFiles(Set.of(file));
+      transaction.commitWithoutBatchId();
+    }
   }
 
   private String fetchLoadResponse(String clientVersion) throws Exception {
-    TableServer server = closeLater(TableServer.startServer(configureServer().build()));
-    HttpRequest request =
-        HttpRequest.newBuilder(
-                URI.create(server.getHttpUri() + "/iceberg/v1/namespaces/default/tables/" + TABLE))
-            .header("X-Client-Version", clientVersion)
-            .build();
+    try (TableServer server = TableServer.startServer(configureServer().build())) {
+      return sendRequest(
+          HttpRequest.newBuilder(
+                  URI.create(
+                      server.getHttpUri() + "/iceberg/v1/namespaces/default/tables/" + TABLE))
+              .header("X-Client-Version", clientVersion));
+    }
+  }
 
-    return HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString()).body();
+  private static String sendRequest(HttpRequest.Builder request) throws Exception {
+    return HttpClient.newHttpClient()
+        .send(request.build(), HttpResponse.BodyHandlers.ofString())
+        .body();
   }
 
   private Set<String> listReadsOfNewServer() throws IOException {

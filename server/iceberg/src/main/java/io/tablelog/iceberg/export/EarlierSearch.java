@@ -3,6 +3,7 @@ package io.tablelog.iceberg.export;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.MisreadFile;
 import io.tablelog.iceberg.metadata.MisreadFiles;
+import io.tablelog.parquet.format.ExactFileNames;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -22,7 +23,8 @@ record EarlierSearch(MisreadFile result, Set<DataFile> newFiles) {
       return search.apply(files);
     }
     MisreadFile found = search.apply(files.stream().filter(newFiles::contains).toList());
-    return files.stream().anyMatch(file -> file.findUpload() == null)
+    return files.stream()
+            .anyMatch(file -> !ExactFileNames.isExact(file) && !newFiles.contains(file))
         ? MisreadFiles.findMostSevere(Stream.of(found, result))
         : found;
   }

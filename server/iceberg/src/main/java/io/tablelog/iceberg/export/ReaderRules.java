@@ -2,7 +2,6 @@ package io.tablelog.iceberg.export;
 
 import io.tablelog.core.format.MisreadFile;
 import io.tablelog.iceberg.metadata.LoadResponse;
-import io.tablelog.iceberg.metadata.MisreadFiles;
 import java.util.regex.Pattern;
 
 /** Keeps Iceberg's Java reader from returning wrong rows of a {@link MisreadFile}. */
@@ -15,6 +14,9 @@ public final class ReaderRules {
 
   private static final Pattern CLIENTS_WITH_SERVER_PLANNING =
       Pattern.compile(JAVA_CLIENT_PREFIX + "(1\\.(1[1-9]|[2-9][0-9])|[2-9])\\.");
+
+  private static final String UNINSPECTED_DESCRIPTION =
+      "it has too many files of other writers to inspect all, so only Iceberg 1.11 and later can read it safely, through this catalog";
 
   private ReaderRules() {}
 
@@ -32,15 +34,16 @@ public final class ReaderRules {
         && CLIENTS_WITH_SERVER_PLANNING.matcher(clientVersion).lookingAt()) {
       return response.selectServerPlanning();
     }
-    if (MisreadFiles.isConfirmed(file)) {
-      throw createRefusal(file);
-    }
-    return response;
+    throw createRefusal(file);
   }
 
   static IllegalArgumentException createRefusal(MisreadFile file) {
     return new IllegalArgumentException(
         "Iceberg's Java reader could return wrong rows of this table: %s. Rewrite its files with `tablelog compact --all`, or send the header %s: true for another reader, such as Trino's"
-            .formatted(file.getDescription(), EXEMPTION_HEADER));
+            .formatted(
+                file.getSeverity() == MisreadFile.Severity.UNINSPECTED
+                    ? UNINSPECTED_DESCRIPTION
+                    : file.getDescription(),
+                EXEMPTION_HEADER));
   }
 }

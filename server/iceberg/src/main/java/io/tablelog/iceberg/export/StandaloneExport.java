@@ -64,7 +64,7 @@ public final class StandaloneExport {
                   .misreadFiles()
                   .searchFiles(page.files(), table.getEngine().getStore(), definition, header),
               definition);
-      if (MisreadFiles.isConfirmed(file)) {
+      if (file.getSeverity() != MisreadFile.Severity.NONE) {
         throw ReaderRules.createRefusal(file);
       }
       token = page.resumeToken();

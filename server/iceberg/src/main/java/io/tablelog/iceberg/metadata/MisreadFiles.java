@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 public final class MisreadFiles {
   private MisreadFiles() {}
 
-  /** Returns whether {@code file} is a reason to refuse a reader that plans from manifests. */
+  /** Returns whether {@code file} is known or declared to be misread, rather than uninspected. */
   public static boolean isConfirmed(MisreadFile file) {
     return file.getSeverityValue() > MisreadFile.Severity.UNINSPECTED_VALUE;
   }
