@@ -55,6 +55,11 @@
       <version>${iceberg.version}</version>
     </dependency>
     <dependency>
+      <groupId>io.tablelog</groupId>
+      <artifactId>tablelog-maintenance</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>io.tablelog.testing</groupId>
       <artifactId>tablelog-test-support</artifactId>
       <scope>test</scope>

@@ -8,6 +8,7 @@ import io.tablelog.core.cleanup.ErasureBacklog;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.cleanup.ErasureQueries;
 import io.tablelog.core.cleanup.StoredRetention;
+import io.tablelog.core.cleanup.UnlistedSourceFiles;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /**
  * The tables of one warehouse. Thread-safe; its table handles share its connections and caches.
@@ -308,6 +310,27 @@ public final class Catalog implements AutoCloseable {
     return Blocking.awaitResult(
         catalog.retryDuringOutage(
             () -> ErasureQueries.describeImportedFiles(values, getEngine(directory))));
+  }
+
+  /**
+   * Passes to {@code visitor} the location of each object under the table's adopted roots that no
+   * retained or future version lists, such as a source's metadata and the files that it had
+   * removed. They keep a purge incomplete. Tablelog deletes none of them, because they may be
+   * another's.
+   */
+  public void visitUnlistedSourceFiles(String name, Consumer<String> visitor) {
+    TableEngine engine = getEngine(resolveDirectory(name));
+    try (ExternalStores stores = new ExternalStores(environment)) {
+      Blocking.awaitResult(
+          Failures.callTranslated(
+              () ->
+                  UnlistedSourceFiles.visitFiles(
+                      engine,
+                      getObjectStore().getLocation(""),
+                      stores::getDirectory,
+                      ExternalStores::resolveLinks,
+                      visitor)));
+    }
   }
 
   /**

@@ -3,11 +3,15 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Multimaps;
+import io.tablelog.core.cleanup.UnlistedSourceFiles;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.runtime.HedgingObjectStore;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.s3.ObjectStores;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -61,6 +65,22 @@ public final class ExternalStores implements AutoCloseable {
         root ->
             new HedgingObjectStore(
                 ObjectStores.openStore(root, environment), SystemScheduler.getInstance()));
+  }
+
+  /** Resolves the symbolic links of a local {@code location}, which need not exist. */
+  static String resolveLinks(String location) {
+    try {
+      return location.startsWith("/") ? new File(location).getCanonicalPath() : location;
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot resolve " + location + ": " + e, e);
+    }
+  }
+
+  /** Opens {@code location}, which has no trailing slash, and may be a whole bucket. */
+  UnlistedSourceFiles.Directory getDirectory(String location) {
+    String child = location + "/_";
+    String key = getKey(child);
+    return new UnlistedSourceFiles.Directory(getStore(child), key.substring(0, key.length() - 1));
   }
 
   /** Deletes the files at the absolute {@code locations}, and ignores absent ones. */

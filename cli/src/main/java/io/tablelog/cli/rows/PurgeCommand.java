@@ -65,6 +65,12 @@ public final class PurgeCommand extends EngineCommand {
           "Also delete TABLE/iceberg/. This destroys a table that another catalog has registered from it.")
   private boolean deletesStandaloneExport;
 
+  @Option(
+      names = "--list-source-files",
+      description =
+          "Do not purge, but print the objects of a migrated table's source that keep a purge incomplete.")
+  private boolean listsSourceFiles;
+
   @Override
   SqlDialect getDialect() {
     return dialect.getDialect();
@@ -72,6 +78,12 @@ public final class PurgeCommand extends EngineCommand {
 
   @Override
   void runWithEngine(Catalog catalog, DataEngine engine) throws InterruptedException {
+    if (listsSourceFiles) {
+      List<String> locations = new ArrayList<>();
+      catalog.visitUnlistedSourceFiles(tableName, locations::add);
+      printList(locations, location -> location);
+      return;
+    }
     Predicate filter =
         condition == null
             ? Predicates.alwaysTrue()

@@ -25,6 +25,11 @@ public record ErasureDelay(Cause cause, long leaseId, String message) {
      * The objects of a standalone Iceberg export may belong to another catalog. Only a purge
      * reports this.
      */
-    STANDALONE_EXPORT
+    STANDALONE_EXPORT,
+    /**
+     * An adopted source has objects that no version lists, such as its metadata. Only a purge
+     * reports this.
+     */
+    SOURCE_FILES
   }
 }

@@ -11,7 +11,9 @@ import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.format.TableHeaderOrBuilder;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The sources of a table's migrated incarnations, and the batches that those had committed. */
@@ -19,7 +21,24 @@ public final class MigrationSources {
   /** Bounds the header, which every log object hashes. */
   public static final int MAX_STREAM_POSITION_COUNT = 10_000;
 
+  /** The object in an adopted root that names the table which owns its files. */
+  public static final String OWNER_MARKER_NAME = "_tablelog_owner";
+
   private MigrationSources() {}
+
+  /** Returns the objects that keep other programs from using an adopted {@code source}. */
+  public static Set<String> listGuardLocations(MigrationSource source) {
+    String marker = source.getRoot() + "/" + OWNER_MARKER_NAME;
+    return source.getFormat() == MigrationSource.Format.DELTA
+        ? Set.of(
+            marker,
+            String.format(
+                Locale.ROOT,
+                "%s/_delta_log/%020d.json",
+                source.getRoot(),
+                source.getSnapshotId() + 1))
+        : Set.of(marker);
+  }
 
   /** Returns the source of the current incarnation, or of the one that an undrop continues. */
   public static Optional<MigrationSource> findSource(TableHeaderOrBuilder header) {

@@ -295,8 +295,9 @@ final class PurgeJob {
       DeletedValues values, boolean isErased, @Nullable Instant retainedUntil) {
     Optional<ErasureDelay> standaloneExport =
         new StandaloneExports(catalog.getObjectStore()).findDelay(directory);
+    Optional<ErasureDelay> sourceFiles = SourceFileSearch.findDelay(catalog, reference);
     return new PurgeResult(
-        isErased && standaloneExport.isEmpty(),
+        isErased && standaloneExport.isEmpty() && sourceFiles.isEmpty(),
         version,
         rewrittenFileCount,
         deletedObjectCount,
@@ -305,7 +306,8 @@ final class PurgeJob {
         Streams.concat(
                 readBacklog().delays().stream(),
                 catalog.describeImportedFiles(reference, values).stream(),
-                standaloneExport.stream())
+                standaloneExport.stream(),
+                sourceFiles.stream())
             .toList());
   }
 }

@@ -3,11 +3,12 @@ package io.tablelog.migration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tablelog.client.Table;
+import io.tablelog.core.state.MigrationSources;
 import io.tablelog.migration.source.SourceStorage;
 
 /** The object in a source's root that names the only table which may adopt the files there. */
 record OwnerMarker(SourceStorage storage, String root, Table table) {
-  private static final String NAME = "/_tablelog_owner";
+  private static final String NAME = "/" + MigrationSources.OWNER_MARKER_NAME;
 
   static void checkAbsent(SourceStorage storage, String root) {
     storage

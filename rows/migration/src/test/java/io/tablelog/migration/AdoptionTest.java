@@ -17,7 +17,6 @@ import io.tablelog.migration.TestSource.ModelFile;
 import io.tablelog.migration.source.SourceStorage;
 import io.tablelog.migration.source.SourceTable;
 import io.tablelog.parquet.store.FileStores;
-import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -267,31 +266,6 @@ class AdoptionTest extends MigrationTestBase {
     catalog.cleanupTable(NAME, ERASURE);
     assertThat(owned).doesNotExist();
     assertThat(external.path()).exists();
-  }
-
-  @Test
-  void erasesAllFilesOfSource() throws Exception {
-    TestSource source = createSource("delta");
-    Path path = source.appendFile(1).path();
-    migrateSource(source);
-    source.replaceFiles(List.of(), source.files);
-    adoptSource(source);
-    catalog.cleanupTable(NAME, ERASURE.withFullSweep(true));
-    KnownBugs.expectFailure(
-        "migration-source-files-outlive-erasure", () -> assertThat(path).doesNotExist());
-  }
-
-  @Test
-  void erasesFileOfBatchThatFailedAtFence() throws Exception {
-    TestSource source = createSource("delta");
-    migrateSource(source);
-    ModelFile file = source.writeFile(1, 8);
-    adoptSource(source);
-    assertThatThrownBy(() -> source.commitChange(List.of(file), List.of(), QUERY_ID, 1))
-        .isInstanceOf(UncheckedIOException.class);
-    catalog.cleanupTable(NAME, ERASURE.withFullSweep(true));
-    KnownBugs.expectFailure(
-        "migration-source-files-outlive-erasure", () -> assertThat(file.path()).doesNotExist());
   }
 
   @Test

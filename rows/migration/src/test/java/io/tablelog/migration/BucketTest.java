@@ -13,6 +13,8 @@ import io.tablelog.storage.s3.ObjectStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,12 @@ class BucketTest extends MigrationTestBase {
           transaction.commitWithoutBatchId();
         }
         assertThat(root.headObject(key).join()).isPresent();
+        List<String> unlisted = new ArrayList<>();
+        remote.visitUnlistedSourceFiles(NAME, unlisted::add);
+        assertThat(unlisted)
+            .contains("s3://lake/delta events/_delta_log/%020d.checkpoint.parquet".formatted(3))
+            .filteredOn(location -> location.endsWith(".parquet"))
+            .hasSize(1);
         table.runCleanup(ERASURE);
         assertThat(root.headObject(key).join()).isEmpty();
         assertThat(table.verifyTable().problems()).isEmpty();

@@ -1,0 +1,191 @@
+package io.tablelog.core.cleanup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.ImmutableLongArray;
+import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileOwnership;
+import io.tablelog.core.file.StatisticsSelection;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.MigrationSource;
+import io.tablelog.core.format.Retention;
+import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.index.FileIndex;
+import io.tablelog.core.index.FileSets;
+import io.tablelog.core.runtime.Listings;
+import io.tablelog.core.state.MigrationSources;
+import io.tablelog.core.state.TableState;
+import io.tablelog.storage.ObjectInfo;
+import io.tablelog.storage.ObjectStore;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+
+/**
+ * Finds the objects under a table's adopted roots that no retained or future version lists. They
+ * may hold deleted rows, or belong to someone else, so only the operator can delete them.
+ */
+public final class UnlistedSourceFiles {
+  /** Hadoop's checksum of a local file holds no values. */
+  private static final Pattern CHECKSUM_KEY = Pattern.compile("(.*/)?\\.[^/]*\\.crc");
+
+  /** The objects whose keys in {@code store} start with {@code prefix}. */
+  public record Directory(ObjectStore store, String prefix) {}
+
+  private final TableEngine engine;
+  private final TableState head;
+  private final UnaryOperator<String> resolveLinks;
+
+  /** A collision can only hide an unlisted object, and never names a listed one. */
+  private final ImmutableLongArray.Builder listedHashes = ImmutableLongArray.builder();
+
+  private UnlistedSourceFiles(
+      TableEngine engine, TableState head, UnaryOperator<String> resolveLinks) {
+    this.resolveLinks = resolveLinks;
+    this.engine = engine;
+    this.head = head;
+  }
+
+  /**
+   * Passes each such object's location to {@code visitor}, one at a time. It omits a source's fence
+   * and owner marker, and a warehouse under the root.
+   *
+   * @param resolveLinks gives all locations of one file the same spelling
+   */
+  public static CompletableFuture<Void> visitFiles(
+      TableEngine engine,
+      String warehouseLocation,
+      Function<String, Directory> openRoot,
+      UnaryOperator<String> resolveLinks,
+      Consumer<String> visitor) {
+    return engine
+        .confirmHead()
+        .thenCompose(
+            head -> {
+              List<MigrationSource> sources =
+                  head.getHeader().getSourcesList().stream()
+                      .filter(FileOwnership::ownsRoot)
+                      .toList();
+              UnlistedSourceFiles search = new UnlistedSourceFiles(engine, head, resolveLinks);
+              return sources.isEmpty()
+                  ? completedFuture(null)
+                  : search
+                      .readListedHashes()
+                      .thenCompose(
+                          hashes ->
+                              CleanupContext.runInOrder(
+                                  sources,
+                                  source ->
+                                      search.visitRoot(
+                                          source,
+                                          openRoot.apply(source.getRoot()),
+                                          warehouseLocation,
+                                          hashes,
+                                          visitor)));
+            });
+  }
+
+  private CompletableFuture<Void> visitRoot(
+      MigrationSource source,
+      Directory directory,
+      String warehouseLocation,
+      long[] listedHashes,
+      Consumer<String> visitor) {
+    String rootPrefix = source.getRoot() + "/";
+    Set<String> guardLocations = MigrationSources.listGuardLocations(source);
+    boolean containsWarehouse = warehouseLocation.startsWith(rootPrefix);
+    return Listings.visitRange(
+        directory.store(),
+        directory.prefix(),
+        "",
+        null,
+        objects -> {
+          for (ObjectInfo object : objects) {
+            String location = rootPrefix + object.key().substring(directory.prefix().length());
+            if (object.byteCount() > 0
+                && !CHECKSUM_KEY.matcher(object.key()).matches()
+                && !guardLocations.contains(location)
+                && !(containsWarehouse && location.startsWith(warehouseLocation))
+                && Arrays.binarySearch(listedHashes, hashPath(location)) < 0) {
+              visitor.accept(location);
+            }
+          }
+        });
+  }
+
+  /** A retained version lists a file if the head does, or if a retained entry has removed it. */
+  private CompletableFuture<long[]> readListedHashes() {
+    Retention retention = head.getHeader().getRetention();
+    return addFiles(head.files())
+        .thenCompose(unused -> addDroppedFiles(head.getHeader()))
+        .thenCompose(
+            unused ->
+                new GarbageChain(engine.getLog())
+                    .visitObjects(
+                        retention.getSequence(),
+                        head.getSequence(),
+                        file ->
+                            CleanupContext.runInOrder(
+                                file.getEntries().stream()
+                                    .filter(entry -> entry.getVersion() > retention.getVersion())
+                                    .toList(),
+                                this::addRemovedFiles)))
+        .thenCompose(unused -> engine.confirmHead())
+        .thenApply(
+            current -> {
+              // A file that was added again may have left the log through a redaction meanwhile.
+              if (current.position().restoreBoundVersion() != head.position().restoreBoundVersion()
+                  || current.getHeader().getIncarnation() != head.getHeader().getIncarnation()
+                  || !current
+                      .getHeader()
+                      .getSourcesList()
+                      .equals(head.getHeader().getSourcesList())) {
+                throw new IllegalStateException(
+                    "Table %s was restored, created or migrated during the search; repeat the search"
+                        .formatted(engine.getName()));
+              }
+              long[] hashes = listedHashes.build().toArray();
+              Arrays.sort(hashes);
+              return hashes;
+            });
+  }
+
+  private CompletableFuture<Void> addDroppedFiles(TableHeader header) {
+    return new DroppedIncarnations(engine)
+        .findLastHeader(header)
+        .thenCompose(
+            last ->
+                last.isEmpty()
+                    ? completedFuture(null)
+                    : engine
+                        .runAtVersion(last.get().getVersion(), version -> addFiles(version.files()))
+                        .thenCompose(unused -> addDroppedFiles(last.get())));
+  }
+
+  private CompletableFuture<Void> addFiles(FileIndex files) {
+    return files.visitFiles(StatisticsSelection.NONE, this::addFile);
+  }
+
+  private CompletableFuture<Void> addRemovedFiles(Entry entry) {
+    return FileSets.loadFiles(entry.getData().getRemoved(), engine.getParts(), part -> true)
+        .thenAccept(lists -> Iterables.concat(lists).forEach(this::addFile));
+  }
+
+  private synchronized void addFile(DataFile file) {
+    if (file.findUpload() == null) {
+      listedHashes.add(hashPath(file.getPhysicalPath()));
+    }
+  }
+
+  private long hashPath(String path) {
+    return Hashing.farmHashFingerprint64().hashUnencodedChars(resolveLinks.apply(path)).asLong();
+  }
+}

@@ -1,0 +1,43 @@
+package io.tablelog.maintenance;
+
+import io.tablelog.client.Catalog;
+import io.tablelog.client.TablelogException;
+import io.tablelog.core.cleanup.ErasureDelay;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Reports the objects of an adopted source that keep a purge incomplete. */
+final class SourceFileSearch {
+  private static final int MAX_NAMED_FILE_COUNT = 10;
+
+  private SourceFileSearch() {}
+
+  static Optional<ErasureDelay> findDelay(Catalog catalog, String reference) {
+    List<String> examples = new ArrayList<>();
+    AtomicLong fileCount = new AtomicLong();
+    try {
+      catalog.visitUnlistedSourceFiles(
+          reference,
+          location -> {
+            if (fileCount.incrementAndGet() <= MAX_NAMED_FILE_COUNT) {
+              examples.add(location);
+            }
+          });
+    } catch (TablelogException | IllegalStateException failure) {
+      return createDelay(
+          "Cannot search the adopted source for objects with deleted rows: "
+              + failure.getMessage());
+    }
+    return examples.isEmpty()
+        ? Optional.empty()
+        : createDelay(
+            "The adopted source has %d objects that no version lists, and that may hold deleted rows, such as %s. List all with --list-source-files, and delete them, or move those that something else uses"
+                .formatted(fileCount.get(), String.join(", ", examples)));
+  }
+
+  private static Optional<ErasureDelay> createDelay(String message) {
+    return Optional.of(new ErasureDelay(ErasureDelay.Cause.SOURCE_FILES, 0, message));
+  }
+}
