@@ -38,6 +38,7 @@
     <module>server</module>
     <module>connectors/spark</module>
     <module>connectors/flink</module>
+    <module>connectors/kafka-connect</module>
     <module>cli</module>
     <module>testing/local-cluster</module>
     <module>testing/conformance</module>
@@ -278,6 +279,11 @@
       <dependency>
         <groupId>io.tablelog</groupId>
         <artifactId>tablelog-flink</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tablelog</groupId>
+        <artifactId>tablelog-kafka-connect</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -24,5 +24,9 @@
       <source>${project.basedir}/../connectors/spark/target/tablelog-spark.jar</source>
       <outputDirectory>connectors</outputDirectory>
     </file>
+    <file>
+      <source>${project.basedir}/../connectors/kafka-connect/target/tablelog-kafka-connect.jar</source>
+      <outputDirectory>connectors</outputDirectory>
+    </file>
   </files>
 </assembly>

@@ -49,6 +49,17 @@
     </dependency>
     <dependency>
       <groupId>io.tablelog</groupId>
+      <artifactId>tablelog-kafka-connect</artifactId>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.tablelog</groupId>
       <artifactId>tablelog-spark</artifactId>
       <scope>provided</scope>
       <exclusions>

@@ -64,6 +64,17 @@
     </dependency>
     <dependency>
       <groupId>io.tablelog</groupId>
+      <artifactId>tablelog-kafka-connect</artifactId>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.tablelog</groupId>
       <artifactId>tablelog-spark</artifactId>
       <scope>test</scope>
       <exclusions>

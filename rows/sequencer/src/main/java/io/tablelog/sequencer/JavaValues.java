@@ -27,7 +27,8 @@ final class JavaValues {
    * Returns a value for each of {@code fields}, and sets the indexes of those that {@code row}
    * names.
    */
-  static @Nullable Object[] convertRow(List<Field> fields, Map<?, ?> row, BitSet namedIndexes) {
+  public static @Nullable Object[] convertRow(
+      List<Field> fields, Map<?, ?> row, BitSet namedIndexes) {
     @Nullable Object[] values = new Object[fields.size()];
     row.forEach(
         (name, value) -> {

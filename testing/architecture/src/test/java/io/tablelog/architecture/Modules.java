@@ -37,6 +37,7 @@ final class Modules {
           entry("server", List.of("rows/maintenance", "rows/sequencer", "server/iceberg")),
           entry("connectors/spark", List.of("rows/sequencer")),
           entry("connectors/flink", List.of("rows/sequencer")),
+          entry("connectors/kafka-connect", List.of("rows/sequencer")),
           entry("cli", List.of("rows/data", "rows/migration", "server")),
           entry("testing/local-cluster", List.of("cli", "testing/simulator")),
           entry("testing/promise-check", List.of("testing/local-cluster")),

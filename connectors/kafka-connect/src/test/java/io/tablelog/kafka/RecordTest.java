@@ -1,0 +1,181 @@
+package io.tablelog.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.Table;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.sequencer.KeyedTable;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Date;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.data.Decimal;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.data.Timestamp;
+import org.junit.jupiter.api.Test;
+
+class RecordTest extends SinkFixture {
+  @Test
+  void appliesDebeziumEventsWithTheGuidesConfiguration() throws IOException {
+    createTable("debezium", "id bigint, name string");
+    properties.keySet().removeAll(List.of("tablelog.table", "tablelog.mode"));
+    Pattern.compile("\"(tablelog\\.[a-z.]+)\": \"(.*)\"")
+        .matcher(Files.readString(Path.of("../../docs/kafka-connect.md")))
+        .results()
+        .forEach(setting -> properties.putIfAbsent(setting.group(1), setting.group(2)));
+    for (int id = 1; id <= 4; id++) {
+      produceValue(Map.of("op", "r", "after", Map.of("id", id, "name", "old")));
+    }
+    SimulatedWorker worker = startWorker();
+    worker.drainRecords();
+    Map<String, Object> nullName = new HashMap<>(Map.of("id", 2));
+    nullName.put("name", null);
+    produceValue(
+        Map.of("op", "u", "after", Map.of("id", 1, "name", "__debezium_unavailable_value")));
+    produceValue(Map.of("op", "u", "before", Map.of("id", 2L), "after", nullName));
+    produceValue(
+        Map.of("op", "u", "before", Map.of("id", 3), "after", Map.of("id", 5, "name", "moved")));
+    produceValue(Map.of("op", "d", "before", Map.of("id", 4, "unknown", 0)));
+    worker.drainRecords();
+    produceRecord(PARTITION, 1, null);
+    worker.drainRecords();
+
+    assertThat(lookUpRows(1)).containsExactly(Map.of("id", 1L, "name", "old"));
+    assertThat(lookUpRows(2)).singleElement().matches(row -> row.get("name") == null);
+    assertThat(lookUpRows(3)).isEmpty();
+    assertThat(lookUpRows(4)).isEmpty();
+    assertThat(lookUpRows(5)).containsExactly(Map.of("id", 5L, "name", "moved"));
+    produceValue(Map.of("op", "t"));
+    assertThatThrownBy(worker::drainRecords).hasMessageContaining("op=t");
+  }
+
+  @Test
+  void refusesDebeziumEventsForATableWithASequenceColumn() {
+    createTable("debezium", "id bigint, seen bigint");
+    table.alterTable(SchemaChange.setPrimaryKey(List.of("id"), "seen"));
+    produceValue(Map.of("op", "d", "before", Map.of("id", 1, "seen", 0)));
+
+    assertThatThrownBy(startWorker()::drainRecords).hasMessageContaining("sequence column");
+  }
+
+  @Test
+  void addsColumnsOfEveryType() {
+    createTable("append", "id bigint");
+    properties.put("tablelog.add-columns", "true");
+    Schema address = SchemaBuilder.struct().field("zip", Schema.INT16_SCHEMA).build();
+    Schema schema =
+        SchemaBuilder.struct()
+            .field("id", Schema.INT32_SCHEMA)
+            .field("price", Decimal.schema(2))
+            .field("at", Timestamp.SCHEMA)
+            .field("day", SchemaBuilder.int32().name("io.debezium.time.Date").build())
+            .field("local", SchemaBuilder.int64().name("io.debezium.time.Timestamp").build())
+            .field("zoned", SchemaBuilder.string().name("io.debezium.time.ZonedTimestamp").build())
+            .field("bytes", Schema.BYTES_SCHEMA)
+            .field("a.b", SchemaBuilder.string().optional().defaultValue("default").build())
+            .field("addresses", SchemaBuilder.array(address).build())
+            .field("scores", SchemaBuilder.map(Schema.STRING_SCHEMA, Schema.FLOAT64_SCHEMA).build())
+            .build();
+    produceValue(Map.of("id", 1));
+    produceValue(
+        new Struct(schema)
+            .put("id", 2)
+            .put("price", new BigDecimal("1.50"))
+            .put("at", Date.from(Instant.ofEpochMilli(-1)))
+            .put("day", 1)
+            .put("local", 1500L)
+            .put("zoned", "1970-01-01T01:00:00+01:00")
+            .put("bytes", ByteBuffer.wrap(new byte[] {1, 2, 3}, 1, 2))
+            .put("addresses", List.of(new Struct(address).put("zip", (short) 7)))
+            .put("scores", Map.of("x", 0.5)));
+
+    startWorker().drainRecords();
+
+    assertThat(lookUpRows(1)).hasSize(1);
+    assertThat(lookUpRows(2).get(0))
+        .containsEntry("price", new BigDecimal("1.50"))
+        .containsEntry("at", Instant.ofEpochMilli(-1))
+        .containsEntry("day", LocalDate.of(1970, 1, 2))
+        .containsEntry("local", LocalDateTime.parse("1970-01-01T00:00:01.500"))
+        .containsEntry("zoned", Instant.EPOCH)
+        .containsEntry("bytes", new byte[] {2, 3})
+        .containsEntry("a.b", null)
+        .containsEntry("addresses", List.of(Map.of("zip", 7)))
+        .containsEntry("scores", Map.of("x", 0.5));
+  }
+
+  @Test
+  void failsForAnInvalidRecordUnlessErrorsAreTolerated() {
+    createTable("append", "id bigint not null, at timestamp");
+    List<Object> invalidValues =
+        List.of(
+            Map.of("id", 2, "unknown", 1),
+            Map.of("id", 2, "at", 1_700_000_000_000L),
+            Map.of("id", 2, "at", "2025-01-01T00:00:00"),
+            Map.of("id", 2.5),
+            Collections.singletonMap("id", null),
+            "text");
+    produceValue(Map.of("id", 1));
+    invalidValues.forEach(this::produceValue);
+    produceValue(Map.of("id", 3, "at", "2025-01-01 00:00:00Z"));
+
+    assertThatThrownBy(startWorker()::drainRecords)
+        .hasMessageContainingAll("offset 2 of events-0", "no field 'unknown'");
+    properties.put("errors.tolerance", "all");
+    reporter = (record, error) -> CompletableFuture.failedFuture(new IOException("Queue is full"));
+    assertThatThrownBy(startWorker()::drainRecords).hasMessageContaining("Queue is full");
+    assertThat(lookUpRows(1)).isEmpty();
+    List<Object> reportedValues = new ArrayList<>();
+    reporter =
+        (record, error) -> {
+          reportedValues.add(record.value());
+          return CompletableFuture.completedFuture(null);
+        };
+    startWorker().drainRecords();
+
+    assertThat(reportedValues).isEqualTo(invalidValues);
+    assertThat(lookUpRows(1)).hasSize(1);
+    assertThat(lookUpRows(2)).isEmpty();
+    assertThat(lookUpRows(3)).hasSize(1);
+  }
+
+  @Test
+  void routesTopicsToTheirTables() {
+    createTable("append", "id bigint");
+    Table orders = catalog.createTable("orders", TableDefinition.parseText("id bigint"));
+    properties.put("tablelog.table.shop.orders", "orders");
+    produceValue(Map.of("id", 1));
+    produceRecord(new TopicPartition("shop.orders", 0), null, Map.of("id", 2));
+
+    startWorker().drainRecords();
+
+    assertThat(lookUpRows(1)).hasSize(1);
+    assertThat(lookUpRows(2)).isEmpty();
+    assertThat(KeyedTable.of(orders).lookUpRows(Map.of("id", 2))).hasSize(1);
+  }
+
+  @Test
+  void refusesAnUnknownSetting() {
+    properties.put("tablelog.add-column", "true");
+
+    assertThatThrownBy(() -> new TablelogSinkConnector().start(properties))
+        .hasMessageContaining("tablelog.add-column is unknown");
+  }
+}
