@@ -1,0 +1,21 @@
+# A Kafka Connect sink without a coordinator
+
+Iceberg's sink elects a coordinator, collects files over a control topic, and can repeat files after a rebalance. A table that takes hundreds of commits a second needs neither.
+
+**Chosen.** Each topic partition is a writer. Its batches are numbered consecutively, name their predecessor, and have the topic's id and the offset range as their source id.
+Every outcome but a plain success has one recovery: discard the buffer, read the last batch, and seek. That covers stale tasks, unknown outcomes, replaced columns and outages.
+
+| Option | Why not |
+|---|---|
+| Offsets as batch numbers | Two tasks cut the same offsets into different batches, and both commit. |
+| One group for all of a task's upserts | The sequencer decides each batch separately. Kafka orders only one partition, so separate commits lose no order. Appends do commit as a group, because they share files. |
+| Committing in `preCommit` | It runs every 60 s by default, and a failure there makes Connect rewind to the consumer group's offsets. |
+| The topic's name as its identity | After a topic is created again, the stored offset silently skips its first records. Connect does not expose topic ids, so the sink needs an admin client, and checks the id before each commit. |
+| Converting each record on arrival | A new column would need a commit in the middle of a call, and a seek there. |
+| Debezium events on a table with a sequence column | PostgreSQL's default replica identity gives a delete no value, or 0, for that column, and the delete would have no effect. It is refused. |
+
+**Run.** One Kafka 4.1.1 broker, two distributed workers with two tasks for each connector, one table server and a local warehouse, on a busy machine. 450,000 appended records and
+450,000 skewed Debezium-style events arrived in 90 s. Each worker was paused beyond its session timeout, and one worker and the server were killed. Both tables had exactly the expected rows,
+after four refused commits of stale tasks. After a reset of the offsets through the REST API, two tasks wrote 429,000 two-column records again within 2 s.
+
+Not run: a real Debezium connector, Avro or Protobuf converters, other Kafka versions, and a comparison with Iceberg's sink.
