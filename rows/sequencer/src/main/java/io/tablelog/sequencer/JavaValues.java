@@ -20,7 +20,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Converts users' rows, which are maps by name, to the objects of {@link ColumnVector}. */
-final class JavaValues {
+public final class JavaValues {
   private JavaValues() {}
 
   /**
