@@ -1,6 +1,5 @@
 package io.tablelog.kafka;
 
-import com.google.common.collect.Iterables;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.PreviousBatch;
 import io.tablelog.client.Table;
@@ -86,7 +85,7 @@ final class PartitionBuffer {
             StoredPosition.formatSourceId(
                 Objects.requireNonNull(topicId),
                 records.get(0).originalKafkaOffset(),
-                Iterables.getLast(records).originalKafkaOffset() + 1));
+                minimumNextOffset));
   }
 
   PreviousBatch getPreviousBatch() {

@@ -11,7 +11,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
-import org.apache.kafka.common.config.ConfigDef.Type;
 import org.apache.kafka.common.config.ConfigException;
 
 /** A connector's configuration. */
@@ -36,47 +35,47 @@ final class SinkSettings extends AbstractConfig {
 
   static final ConfigDef DEFINITION =
       new ConfigDef()
-          .define(WAREHOUSE, Type.STRING, Importance.HIGH, "The warehouse's location.")
+          .define(WAREHOUSE, ConfigDef.Type.STRING, Importance.HIGH, "The warehouse's location.")
           .define(
               TABLE,
-              Type.STRING,
+              ConfigDef.Type.STRING,
               null,
               Importance.HIGH,
               "The table of every topic for which tablelog.table.TOPIC is not set.")
           .define(
               MODE,
-              Type.STRING,
+              ConfigDef.Type.STRING,
               ConfigDef.NO_DEFAULT_VALUE,
               ConfigDef.ValidString.in("append", "upsert", "debezium"),
               Importance.HIGH,
               "Whether a record is a new row, an upsert by primary key, or a Debezium event.")
           .define(
               ADMIN_PREFIX + "bootstrap.servers",
-              Type.STRING,
+              ConfigDef.Type.STRING,
               Importance.HIGH,
               "The brokers of the topics, from which the sink reads the topics' ids.")
           .define(
               WRITER_ID,
-              Type.STRING,
+              ConfigDef.Type.STRING,
               null,
               Importance.MEDIUM,
               "The name under which tables store the offsets. The default is the connector's name.")
           .define(
               COMMIT_INTERVAL,
-              Type.LONG,
+              ConfigDef.Type.LONG,
               5000L,
               ConfigDef.Range.between(0, Duration.ofHours(1).toMillis()),
               Importance.MEDIUM,
               "How long a task collects records before it commits them.")
           .define(
               ADD_COLUMNS,
-              Type.BOOLEAN,
+              ConfigDef.Type.BOOLEAN,
               false,
               Importance.MEDIUM,
               "Whether to add a column for each new field of the records' schema.")
           .define(
               UNAVAILABLE_VALUE,
-              Type.STRING,
+              ConfigDef.Type.STRING,
               "__debezium_unavailable_value",
               Importance.LOW,
               "Debezium's placeholder for an unchanged large value.");
