@@ -34,6 +34,7 @@ import io.tablelog.cli.server.ServerCommand;
 import io.tablelog.cli.server.ServersCommand;
 import io.tablelog.cli.table.AdoptCommand;
 import io.tablelog.cli.table.AlterCommand;
+import io.tablelog.cli.table.BackupCommand;
 import io.tablelog.cli.table.ChangesCommand;
 import io.tablelog.cli.table.CheckpointCommand;
 import io.tablelog.cli.table.CleanupCommand;
@@ -46,6 +47,7 @@ import io.tablelog.cli.table.LeasesCommand;
 import io.tablelog.cli.table.LogCommand;
 import io.tablelog.cli.table.MaintainCommand;
 import io.tablelog.cli.table.MigrateCommand;
+import io.tablelog.cli.table.PromoteCommand;
 import io.tablelog.cli.table.RepairCommand;
 import io.tablelog.cli.table.RestoreCommand;
 import io.tablelog.cli.table.TablesCommand;
@@ -139,6 +141,8 @@ public final class Main implements Invocation {
           UpgradeWarehouseCommand.class,
           CleanupCommand.class,
           PurgeCommand.class,
+          BackupCommand.class,
+          PromoteCommand.class,
           VerifyCommand.class,
           RepairCommand.class,
           DoctorCommand.class,

@@ -56,6 +56,17 @@ class ManualExampleTest {
   }
 
   @Test
+  void runsShellExampleOfBackupGuide(@TempDir Path directory) throws Exception {
+    assertThat(
+            runScript(
+                "export TABLELOG_WAREHOUSE=$PWD/warehouse\n"
+                    + Examples.readScript("docs/backup.md"),
+                directory))
+        .contains("Promoted table events at version 2", "Already committed as version 2")
+        .containsPattern("(?m)^\\W*3\\W*$");
+  }
+
+  @Test
   void runsShellExamplesOfPartitioningGuide(@TempDir Path directory) throws Exception {
     assertThat(
             runScript(

@@ -524,7 +524,7 @@ public final class AsyncCatalog {
     return new TableCreator(this, scheduler, createService(scheduler), table);
   }
 
-  private CatalogClient createClient() {
+  CatalogClient createClient() {
     return new CatalogClient(this, log, createService(scheduler));
   }
 

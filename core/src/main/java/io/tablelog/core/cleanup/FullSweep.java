@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.partitioningBy;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.state.LeaseIds;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StoredObject;
@@ -22,7 +23,7 @@ import java.util.function.Predicate;
  */
 final class FullSweep {
   /** Written at the end of each full sweep, with the summary of its {@link MetadataSweep}. */
-  private static final String MARKER_KEY = "cleanup_sweep";
+  static final String MARKER_KEY = "cleanup_sweep";
 
   private final CleanupContext context;
   private final CleanupSnapshot snapshot;
@@ -142,7 +143,23 @@ final class FullSweep {
             sweep ->
                 context
                     .listClosedLeases(Upload.METADATA_PREFIX, snapshot)
+                    .thenCompose(this::sweepSkippedLeases)
                     .thenCompose(ids -> sweep.sweepLeases(ids, snapshot.state().getSequence())));
+  }
+
+  /**
+   * Deletes what a copier stored for commits that a promotion has cut off. Yields the other ids.
+   */
+  private CompletableFuture<List<Long>> sweepSkippedLeases(List<Long> leaseIds) {
+    Map<Boolean, List<Long>> byIsSkipped =
+        leaseIds.stream()
+            .collect(partitioningBy(id -> LeaseIds.wasSkipped(snapshot.state().getHeader(), id)));
+    return CleanupContext.runInOrder(
+            byIsSkipped.getOrDefault(true, List.of()),
+            id ->
+                context.visitListing(
+                    Upload.METADATA_PREFIX + id + "/", context.deleter()::deleteOrphans))
+        .thenApply(unused -> byIsSkipped.getOrDefault(false, List.of()));
   }
 
   private CompletableFuture<Void> deleteMatches(

@@ -40,6 +40,11 @@ final class RecordRules {
 
   static @Nullable Refusal checkRequest(
       CommitRequest request, LoadedCommit commit, StateTransition state, long headSequence) {
+    if (state.getHeader().hasFence()
+        && request.getRecord().hasEntry()
+        && !request.getRecord().getEntry().hasDrop()) {
+      return checkUnfenced(state.getHeader());
+    }
     Refusal refusal =
         request.hasCreation()
             ? checkCreation(request.getCreation(), commit, state)
@@ -59,6 +64,15 @@ final class RecordRules {
       refusal = MigrationRules.checkEntry(request, commit, state.getHeader());
     }
     return refusal != null ? refusal : checkDefinition(request, state.getHeader());
+  }
+
+  private static @Nullable Refusal checkUnfenced(TableHeaderOrBuilder header) {
+    return header.hasFence()
+        ? Refusals.createRefusal(
+            Reason.TABLE_DROPPED,
+            "The table's replica %s has been promoted, and replaces it; write to that warehouse",
+            header.getFence().getReplicaLocation())
+        : null;
   }
 
   private static boolean isAlteringStep(CommitRequest request) {
@@ -148,7 +162,8 @@ final class RecordRules {
       case UPGRADE_FORMAT ->
           FormatRules.checkUpgrade(record.getUpgradeFormat(), state.getHeader().getFormat());
       case SET_NAMING -> null;
-      case KEEP_LEASE, OPEN_TYPED_LEASE, KIND_NOT_SET ->
+      case FENCE -> checkUnfenced(state.getHeader());
+      case KEEP_LEASE, OPEN_TYPED_LEASE, PROMOTE, KIND_NOT_SET ->
           throw new IllegalArgumentException(
               "A request cannot have a record of kind=" + record.getKindCase());
     };

@@ -68,9 +68,10 @@ final class RequestValidator {
           parseMetadataKey(record.getPublishCheckpoint().getCheckpoint().getManifest());
       case PUBLISH_EXPORT -> validateExport(record.getPublishExport());
       case UPGRADE_FORMAT -> validateFormat(record.getUpgradeFormat());
-      case KEEP_LEASE, OPEN_TYPED_LEASE, KIND_NOT_SET ->
+      case KEEP_LEASE, OPEN_TYPED_LEASE, PROMOTE, KIND_NOT_SET ->
           requireCondition(false, "The request has no record of a known kind");
       case SET_NAMING,
+          FENCE,
           MARK_LEASE,
           CLOSE_LEASE,
           RETAIN,

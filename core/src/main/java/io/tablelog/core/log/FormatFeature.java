@@ -24,6 +24,8 @@ public enum FormatFeature {
   MIGRATION("migration", Scope.APPENDER),
   TABLE_NAMES("table-names", Scope.APPENDER),
   UNDROP("undrop", Scope.READER),
+  FENCE("fence", Scope.WRITER),
+  PROMOTION("promotion", Scope.APPENDER),
   BATCH_GROUPS("batch-groups", Scope.READER);
 
   /** What a process cannot do without the feature. Each scope includes the earlier ones. */
@@ -66,6 +68,8 @@ public enum FormatFeature {
                   .anyMatch(PartitionSpec::hasTransforms);
       case PARTITION_EVOLUTION -> definition.getPartitionSpecsCount() > 1;
       case TABLE_NAMES -> entry.hasNaming();
+      // These have control records.
+      case FENCE, PROMOTION -> false;
       case UNDROP -> entry.hasUndrop();
       case BATCH_GROUPS -> entry.getMembersCount() > 0 || entry.hasPredecessor();
     };
@@ -100,6 +104,7 @@ public enum FormatFeature {
     for (FormatFeature feature : ALL) {
       if (feature.isUsedBy(request.getRecord().getEntry(), definition)
           || (feature == BATCH_GROUPS && exemptsGroups(request.getRecord().getRenewLease()))
+          || (feature == FENCE && request.getRecord().hasFence())
           || request.getRequiredFeaturesList().contains(feature.storedName)) {
         features.add(feature);
       }

@@ -25,6 +25,9 @@ public record LogFile(LogObject body, long checksum, int byteCount) {
 
   public static final String KEY_PREFIX = "log/";
 
+  /** No release implements this reader feature, so none opens a log whose first object has it. */
+  public static final String REPLICA_FEATURE = "unpromoted-replica";
+
   private static final int MAGIC = 0x544c4f47; // "TLOG"
   private static final int CHECKSUM_OFFSET = 2 * Integer.BYTES;
   private static final int BODY_OFFSET = CHECKSUM_OFFSET + Long.BYTES;
@@ -98,6 +101,11 @@ public record LogFile(LogObject body, long checksum, int byteCount) {
     }
     if (getFormatVersion(body) != formatVersion) {
       throw new CorruptLogException(sequence, "has another format version than its body");
+    }
+    if (body.getReaderFeaturesList().contains(REPLICA_FEATURE)) {
+      throw new CorruptLogException(
+          sequence,
+          "marks a replica, which only `tablelog backup` may use until `tablelog promote` makes it a table");
     }
     if (!TableFormats.CAPABILITIES.getFeaturesList().containsAll(body.getReaderFeaturesList())) {
       throw new CorruptLogException(

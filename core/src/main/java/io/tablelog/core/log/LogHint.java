@@ -21,7 +21,7 @@ public final class LogHint {
   /** A writer updates the hint after it creates an object whose sequence is a multiple of this. */
   public static final int INTERVAL = 16;
 
-  private static final String KEY = "log_hint";
+  public static final String KEY = "log_hint";
 
   private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(5);
 

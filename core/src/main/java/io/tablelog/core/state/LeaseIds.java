@@ -1,6 +1,7 @@
 package io.tablelog.core.state;
 
 import io.tablelog.core.format.Lease;
+import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.format.TableHeaderOrBuilder;
 import java.util.Comparator;
 
@@ -20,6 +21,9 @@ public final class LeaseIds {
   // Fibonacci hashing: any run of consecutive ordinals is spread almost evenly over the prefixes.
   private static final int PREFIX_COUNT = 610;
   private static final int PREFIX_STRIDE = 377;
+
+  /** More than a source opens after its last copy, so a promoted replica reuses none of its ids. */
+  private static final long SKIPPED_ORDINAL_COUNT = 1_000_000_000;
 
   private LeaseIds() {}
 
@@ -46,6 +50,22 @@ public final class LeaseIds {
     return ordinal > countConsecutiveIds(header)
         && ordinal <= header.getOpenedLeaseCount()
         && scatterOrdinal(ordinal) == leaseId;
+  }
+
+  /** Returns whether a promotion has skipped {@code leaseId}, which therefore counts as closed. */
+  public static boolean wasSkipped(TableHeaderOrBuilder header, long leaseId) {
+    if (leaseId <= countConsecutiveIds(header) || !wasOpened(header, leaseId)) {
+      return false;
+    }
+    long ordinal = Long.parseLong(Long.toString(leaseId).substring(PREFIX_LENGTH));
+    return header.getPromotedLeaseCountsList().stream()
+        .anyMatch(count -> ordinal > count && ordinal <= count + SKIPPED_ORDINAL_COUNT);
+  }
+
+  static void skipOrdinals(TableHeader.Builder header) {
+    header
+        .addPromotedLeaseCounts(header.getOpenedLeaseCount())
+        .setOpenedLeaseCount(header.getOpenedLeaseCount() + SKIPPED_ORDINAL_COUNT);
   }
 
   private static long countConsecutiveIds(TableHeaderOrBuilder header) {

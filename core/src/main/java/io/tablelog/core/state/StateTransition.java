@@ -17,6 +17,7 @@ import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.format.OpenTypedLease;
+import io.tablelog.core.format.Promotion;
 import io.tablelog.core.format.PublishCheckpoint;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.format.Reservation;
@@ -133,6 +134,8 @@ public final class StateTransition {
       case PUBLISH_BASELINE -> publishBaseline(record.getPublishBaseline());
       case RECORD_ERASURE -> recordErasure(record.getRecordErasure());
       case SET_NAMING -> header.setNaming(record.getSetNaming());
+      case FENCE -> header.setFence(record.getFence());
+      case PROMOTE -> applyPromotion(record.getPromote());
       case UPGRADE_FORMAT -> upgradeFormat(record.getUpgradeFormat());
       // All reader features are known, so only a writer feature can define an unknown kind.
       case KIND_NOT_SET ->
@@ -183,6 +186,22 @@ public final class StateTransition {
               .setCompactionTimestampMs(timestampMs));
     }
     header.setFormat(TableFormats.mergeFormats(header.getFormat(), format));
+  }
+
+  private void applyPromotion(Promotion promotion) {
+    leases.build().keySet().forEach(this::closeLease);
+    LeaseIds.skipOrdinals(header);
+    Exports.withdrawExports(header, timestampMs);
+    if (promotion.getOldestCopied().getVersion() > header.getRetention().getVersion()) {
+      header.setRetention(promotion.getOldestCopied());
+    }
+    header.getErasureBuilder().setProgress(promotion.getErasureProgress());
+    header
+        .addFormerIdentitiesBuilder()
+        .setPromotionId(header.getPromotionId())
+        .setIncarnation(header.getIncarnation())
+        .setLastVersion(header.getVersion());
+    header.setPromotionId(promotion.getPromotionId()).clearFence();
   }
 
   private void applyEntry(Entry entry) {

@@ -105,6 +105,8 @@ public final class TableRepair {
     long hintedSequence = Transfers.awaitResult(LogHint.readHint(store));
     long headSequence = Transfers.awaitResult(LogHint.listHighestSequence(store, 0));
     if (hintedSequence > headSequence) {
+      // A replica has such a hint, and its first object fails with the remedy.
+      var unused = Transfers.awaitResult(log.findFile(1));
       throw new TablelogException(
           "The log of table %s ends at sequence=%d, but its log_hint names sequence=%d. Restore the later log objects from a backup, or accept their loss by deleting %s"
               .formatted(name, headSequence, hintedSequence, store.getLocation("log_hint")),

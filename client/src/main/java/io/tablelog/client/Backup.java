@@ -1,0 +1,255 @@
+package io.tablelog.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.tablelog.client.Blocking.awaitResult;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.core.cleanup.ReplicaSweep;
+import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.format.ErasureProgress;
+import io.tablelog.core.format.ReplicaState;
+import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.lease.HeldLease;
+import io.tablelog.core.lease.LeaseTarget;
+import io.tablelog.core.log.RedactedLogException;
+import io.tablelog.core.part.DamagedPartException;
+import io.tablelog.core.runtime.SystemScheduler;
+import io.tablelog.core.state.TableState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a replica of one table in another warehouse. Nothing can read or write the replica until a
+ * {@link ReplicaPromotion}. A backup may be killed at any time, and several may run at once. An
+ * open one pins a recent version of the table. Not thread-safe.
+ */
+public final class Backup implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Backup.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration PIN_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration SWEEP_INTERVAL = Duration.ofHours(12);
+  private static final int MIN_ATTEMPT_COUNT = 3;
+
+  private final Catalog source;
+  private final Replica replica;
+
+  /** The oldest protects what the next copy needs. A second one replaces it after that copy. */
+  private final Deque<HeldLease> pins = new ArrayDeque<>();
+
+  private long pinNanos;
+
+  /** The replica's state and the source's header after the last copy. */
+  private ReplicaState state = ReplicaState.getDefaultInstance();
+
+  private TableHeader header = TableHeader.getDefaultInstance();
+
+  Backup(Catalog source, Replica replica) {
+    this.source = source;
+    this.replica = replica;
+  }
+
+  /**
+   * Opens the replica of {@code tableName} in the warehouse of {@code target}, and creates an empty
+   * one if there is none.
+   *
+   * @throws IllegalArgumentException if the table has imported files, was migrated or has format
+   *     version 1, or if its directory in {@code target} holds anything but a replica
+   */
+  public static Backup openBackup(Catalog source, String tableName, Catalog target) {
+    Replica replica = new Replica(target.getObjectStore(), source.resolveDirectory(tableName));
+    Optional<ReplicaState> existing = replica.findState();
+    if (existing.isPresent()) {
+      var unused = replica.requireUnpromoted(existing.get());
+      return new Backup(source, replica);
+    }
+    String name = source.loadTable(tableName).getName();
+    CopyPass.requireSupportedTable(
+        name,
+        awaitResult(source.getEngine(replica.directory()).confirmHead()),
+        /* checksFiles= */ true);
+    // With the replica, the warehouse no longer looks new.
+    boolean hasCatalog =
+        awaitResult(target.getAsync().getCatalogLog().createIfWarehouseIsNew()).hasCatalog();
+    checkArgument(
+        hasCatalog || name.equals(replica.directory()),
+        "The name %s needs a catalog, which %s lacks; run `tablelog upgrade-warehouse` there",
+        name,
+        target.getObjectStore().getLocation(""));
+    var unused = replica.createState(source.getObjectStore().getLocation(""), name);
+    return new Backup(source, replica);
+  }
+
+  /**
+   * Copies every commit that was complete before this call, and then applies the source's cleanup
+   * and erasure to the replica if that is due.
+   *
+   * @throws IllegalStateException if the replica has been promoted, or is another table's
+   */
+  @CanIgnoreReturnValue
+  public BackupResult copyChanges() {
+    BackupResult result = copyWithPin();
+    createSweep().run();
+    return result;
+  }
+
+  /**
+   * Copies until the calling thread is interrupted or a failure is permanent, and then throws. It
+   * outlasts outages of both stores, and sweeps on another thread.
+   *
+   * @param listener receives the result of each copy
+   */
+  public void copyContinuously(Consumer<BackupResult> listener) {
+    ExecutorService executor = Executors.newSingleThreadExecutor();
+    CompletableFuture<Void> sweep = CompletableFuture.completedFuture(null);
+    try {
+      while (true) {
+        CompletableFuture<Void> timer = SystemScheduler.getInstance().completeAfter(POLL_INTERVAL);
+        try {
+          listener.accept(copyWithPin());
+          if (sweep.isDone()) {
+            sweep =
+                CompletableFuture.runAsync(createSweep(), executor)
+                    .exceptionallyCompose(this::reportSweepFailure);
+          }
+        } catch (TableUnavailableException outage) {
+          LOG.warn("The replica {} is behind: {}", replica.getLocation(), outage.getMessage());
+        }
+        awaitResult(timer);
+      }
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  /** Releases the pin. */
+  @Override
+  public void close() {
+    releasePins(0);
+  }
+
+  /** A failed sweep must not stop the copying, and is repeated after a delay. */
+  private CompletableFuture<Void> reportSweepFailure(Throwable failure) {
+    LOG.warn(
+        "Cleanup and erasure of the replica {} failed: {}",
+        replica.getLocation(),
+        Failures.translateFailure(failure).getMessage());
+    return SystemScheduler.getInstance().completeAfter(Duration.ofMinutes(1));
+  }
+
+  private BackupResult copyWithPin() {
+    if (pins.isEmpty()
+        || (pins.size() == 1
+            && pins.getLast().getPinnedVersion() < header.getVersion()
+            && System.nanoTime() - pinNanos >= PIN_INTERVAL.toNanos())) {
+      AsyncCatalog catalog = source.getAsync();
+      LeaseTarget table =
+          new LeaseTarget(
+              SystemScheduler.getInstance(),
+              catalog.createClient().service(),
+              replica.directory(),
+              /* incarnation= */ 0);
+      pins.add(awaitResult(catalog.openTransactionLease(table, catalog.getLeaseTimeout())));
+      pinNanos = System.nanoTime();
+    }
+    BackupResult result = copyToHead();
+    releasePins(1);
+    return result;
+  }
+
+  private void releasePins(int keptCount) {
+    while (pins.size() > keptCount) {
+      Blocking.awaitRelease(pins.removeFirst().endLease());
+    }
+  }
+
+  /** Starts again if the source's cleanup or erasure may have deleted what an attempt needed. */
+  BackupResult copyToHead() {
+    AtomicLong objectCount = new AtomicLong();
+    AtomicLong byteCount = new AtomicLong();
+    for (int attemptCount = 1; ; attemptCount++) {
+      ReplicaState start = replica.requireUnpromoted(replica.readState());
+      TableEngine engine = source.getEngine(replica.directory());
+      TableState head = awaitResult(engine.confirmHead());
+      ObjectCopier copier =
+          new ObjectCopier(engine.getParts(), replica.getStore(), objectCount, byteCount);
+      try {
+        state =
+            new CopyPass(engine, head, replica, start, copier)
+                .copyChanges(source.getObjectStore().getLocation(""));
+        header = head.getHeader();
+        return new BackupResult(
+            state.getPublishedVersion(),
+            Math.max(state.getOldestCopied().getVersion(), header.getRetention().getVersion()),
+            objectCount.get(),
+            byteCount.get());
+      } catch (RuntimeException failure) {
+        if (!isMissingObject(failure)
+            || (attemptCount >= MIN_ATTEMPT_COUNT
+                && listDecisions(head).equals(listDecisions(awaitResult(engine.confirmHead()))))) {
+          throw Failures.translateFailure(failure);
+        }
+      }
+    }
+  }
+
+  private static boolean isMissingObject(RuntimeException failure) {
+    return Iterables.any(
+        Throwables.getCausalChain(failure),
+        cause -> cause instanceof DamagedPartException || cause instanceof RedactedLogException);
+  }
+
+  private static List<Object> listDecisions(TableState head) {
+    return List.of(
+        head.getHeader().getErasure().getBaseline(),
+        head.getHeader().getErasure().getProgress(),
+        head.getHeader().getRetention());
+  }
+
+  /** Returns the sweep of the last copy, which does nothing unless it is due. */
+  private Runnable createSweep() {
+    ReplicaState swept = state;
+    long baselineLeaseId = header.getErasure().getBaseline().getLeaseId();
+    long startMs = source.getClock().millis();
+    boolean isDue =
+        baselineLeaseId != swept.getSweptBaselineLeaseId()
+            || (header.getRetention().getVersion() > 0
+                && Math.abs(startMs - swept.getSweepTimestampMs()) >= SWEEP_INTERVAL.toMillis());
+    if (!isDue) {
+      return () -> {};
+    }
+    return () -> {
+      ErasureProgress progress =
+          replica.runWithEngine(
+              swept,
+              (engine, engines) ->
+                  ReplicaSweep.sweepReplica(
+                      engine,
+                      engines,
+                      swept.getOldestCopied(),
+                      swept.getErasureProgress().getRedactedSequence()));
+      var unused =
+          replica.updateState(
+              current ->
+                  current.getErasureProgress().getRedactedSequence()
+                          > progress.getRedactedSequence()
+                      ? current
+                      : current.toBuilder()
+                          .setErasureProgress(progress)
+                          .setSweptBaselineLeaseId(baselineLeaseId)
+                          .setSweepTimestampMs(startMs)
+                          .build());
+    };
+  }
+}

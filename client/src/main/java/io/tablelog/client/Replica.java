@@ -1,0 +1,182 @@
+package io.tablelog.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static io.tablelog.client.Blocking.awaitResult;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.format.LogObject;
+import io.tablelog.core.format.ReplicaState;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.core.log.LogHint;
+import io.tablelog.core.log.StoreProbe;
+import io.tablelog.core.runtime.SystemScheduler;
+import io.tablelog.core.service.TableService;
+import io.tablelog.storage.ObjectInfo;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.PrefixedObjectStore;
+import io.tablelog.storage.StoredObject;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+
+/**
+ * The directory of a replica, and its state object. Until a promotion, two guards keep every
+ * release from opening its log. Methods block. Thread-safe.
+ */
+record Replica(ObjectStore warehouse, String directory) {
+  /** Holds the first log object, while the guard has its key. */
+  static final String FIRST_OBJECT_KEY = "backup_first_log_object";
+
+  private static final String STATE_KEY = "backup_state";
+
+  private static final byte[] GUARD_OBJECT =
+      LogFile.encodeBody(
+          LogObject.newBuilder()
+              .setSequence(1)
+              .setFormatVersion(2)
+              .addReaderFeatures(LogFile.REPLICA_FEATURE)
+              .build());
+
+  /** Makes a process start at the guard object, and stops a repair from writing a usable hint. */
+  private static final long GUARD_HINT = 1_000_000_000_000_000_000L;
+
+  /** Returns the key under which an unpromoted replica stores a log object. */
+  static String getLogKey(long sequence) {
+    return sequence == 1 ? FIRST_OBJECT_KEY : LogFile.getKey(sequence);
+  }
+
+  ObjectStore getStore() {
+    return new PrefixedObjectStore(warehouse, directory);
+  }
+
+  String getLocation() {
+    return warehouse.getLocation(directory);
+  }
+
+  Optional<ReplicaState> findState() {
+    return awaitResult(fetchState());
+  }
+
+  ReplicaState readState() {
+    return findState().orElseThrow(this::reportMissingState);
+  }
+
+  private IllegalStateException reportMissingState() {
+    return new IllegalStateException(getStore().getLocation(STATE_KEY) + " is missing");
+  }
+
+  CompletableFuture<Optional<ReplicaState>> fetchState() {
+    return getStore().getObject(STATE_KEY).thenApply(found -> found.map(this::parseState));
+  }
+
+  /** Creates the guards and the state, unless the directory holds anything else. */
+  ReplicaState createState(String sourceWarehouse, String tableName) {
+    ObjectStore store = getStore();
+    String firstKey = LogFile.getKey(1);
+    List<ObjectInfo> objects = awaitResult(store.listObjects("", "")).objects();
+    if (objects.isEmpty()) {
+      var unused = awaitResult(store.createIfAbsent(firstKey, GUARD_OBJECT));
+    }
+    checkArgument(
+        findGuard().isPresent(),
+        "Cannot create a replica in %s, which holds a table or other objects; choose another warehouse",
+        getLocation());
+    awaitResult(new StoreProbe().verifyStore(store));
+    var unusedHint =
+        awaitResult(
+            store.createIfAbsent(LogHint.KEY, Long.toString(GUARD_HINT).getBytes(US_ASCII)));
+    ReplicaState initial =
+        ReplicaState.newBuilder()
+            .setReplicaId(UUID.randomUUID().toString())
+            .setSourceWarehouse(sourceWarehouse)
+            .setTableName(tableName)
+            .build();
+    var unusedState = awaitResult(store.createIfAbsent(STATE_KEY, initial.toByteArray()));
+    return readState();
+  }
+
+  /**
+   * Applies {@code change}, which must be idempotent, to the stored state.
+   *
+   * @throws IllegalStateException if a promotion has begun
+   */
+  ReplicaState updateState(UnaryOperator<ReplicaState> change) {
+    return replaceState(state -> change.apply(requireUnpromoted(state)));
+  }
+
+  /** Like {@link #updateState}, but also after a promotion. */
+  ReplicaState replaceState(UnaryOperator<ReplicaState> change) {
+    while (true) {
+      StoredObject stored =
+          awaitResult(getStore().getObject(STATE_KEY)).orElseThrow(this::reportMissingState);
+      ReplicaState current = parseState(stored);
+      ReplicaState next = change.apply(current);
+      if (next.equals(current)
+          || awaitResult(getStore().replaceIfMatch(STATE_KEY, next.toByteArray(), stored.etag()))) {
+        return next;
+      }
+    }
+  }
+
+  ReplicaState requireUnpromoted(ReplicaState state) {
+    checkState(
+        state.getPromotionId().isEmpty(),
+        "The replica %s has been promoted, and takes no more copies",
+        getLocation());
+    return state;
+  }
+
+  /** Returns the guard object, unless a promotion has replaced it. */
+  Optional<StoredObject> findGuard() {
+    return awaitResult(getStore().getObject(LogFile.getKey(1)))
+        .filter(object -> Arrays.equals(object.bytes(), GUARD_OBJECT));
+  }
+
+  /** Opens the log, which ends at {@code headSequence}, to all processes. */
+  void removeGuards(long headSequence) {
+    ObjectStore store = getStore();
+    Optional<StoredObject> first = awaitResult(store.getObject(FIRST_OBJECT_KEY));
+    Optional<StoredObject> guard = findGuard();
+    if (guard.isPresent()) {
+      checkState(first.isPresent(), "%s is missing", store.getLocation(FIRST_OBJECT_KEY));
+      var unused =
+          awaitResult(
+              store.replaceIfMatch(LogFile.getKey(1), first.get().bytes(), guard.get().etag()));
+      checkState(findGuard().isEmpty(), "The store refused to replace the guard of %s", directory);
+    }
+    if (awaitResult(LogHint.readHint(store)) == GUARD_HINT) {
+      awaitResult(LogHint.writeHint(store, headSequence));
+    }
+    awaitResult(store.deleteObjects(List.of(FIRST_OBJECT_KEY)));
+  }
+
+  /** Runs {@code operation} with an engine whose log ends at the sequence that is published. */
+  <T> T runWithEngine(
+      ReplicaState state, BiFunction<TableEngine, TableService, CompletableFuture<T>> operation) {
+    LocalEngines engines =
+        new LocalEngines(
+            new PublishedView(warehouse, directory, state.getPublishedSequence()),
+            SystemScheduler.getInstance(),
+            /* hasServers= */ false);
+    try {
+      return awaitResult(operation.apply(engines.getPool().getEngine(directory), engines));
+    } finally {
+      engines.close();
+    }
+  }
+
+  private ReplicaState parseState(StoredObject stored) {
+    try {
+      return ReplicaState.parseFrom(stored.bytes());
+    } catch (InvalidProtocolBufferException malformed) {
+      throw new IllegalStateException(getStore().getLocation(STATE_KEY) + " is damaged", malformed);
+    }
+  }
+}

@@ -1,0 +1,257 @@
+package io.tablelog.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static io.tablelog.client.Blocking.awaitResult;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.core.catalog.CatalogState;
+import io.tablelog.core.format.Fence;
+import io.tablelog.core.format.LogObject;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.Promotion;
+import io.tablelog.core.format.ReplicaState;
+import io.tablelog.core.log.FormatFeature;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.core.log.RetentionObjects;
+import io.tablelog.core.message.CatalogChange;
+import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.TableNames;
+import io.tablelog.core.state.ControlState;
+import io.tablelog.core.state.LogPosition;
+import io.tablelog.core.state.StateTransition;
+import io.tablelog.core.state.TableState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * Makes the replica that a {@link Backup} has written a table of its own, with a new {@linkplain
+ * Table#getId id} and the source's batch ids. A promotion may be killed and run again, and several
+ * may run at once.
+ */
+public final class ReplicaPromotion {
+  private static final int CONCURRENCY = 128;
+
+  private final Catalog catalog;
+  private final Replica replica;
+
+  private ReplicaPromotion(Catalog catalog, Replica replica) {
+    this.catalog = catalog;
+    this.replica = replica;
+  }
+
+  /**
+   * Finds the replica of {@code tableName}, or of a {@code DIRECTORY/}, in the warehouse of {@code
+   * catalog}. Changes nothing.
+   *
+   * @throws TableNotFoundException if there is none
+   */
+  public static ReplicaPromotion findReplica(Catalog catalog, String tableName) {
+    Optional<String> reference = TableNames.parseDirectoryReference(tableName);
+    String name = reference.isPresent() ? "" : TableNames.normalizeName(tableName);
+    List<Replica> candidates =
+        reference
+            .map(List::of)
+            .orElseGet(() -> awaitResult(catalog.getAsync().listTableDirectories()))
+            .stream()
+            .map(directory -> new Replica(catalog.getObjectStore(), directory))
+            .toList();
+    List<Optional<ReplicaState>> states =
+        awaitResult(Futures.mapConcurrently(candidates, CONCURRENCY, Replica::fetchState));
+    List<Replica> matches = new ArrayList<>();
+    for (int index = 0; index < candidates.size(); index++) {
+      if (states
+          .get(index)
+          .filter(state -> name.isEmpty() || state.getTableName().equals(name))
+          .isPresent()) {
+        matches.add(candidates.get(index));
+      }
+    }
+    if (matches.isEmpty()) {
+      throw new TableNotFoundException(
+          "%s has no replica of table %s"
+              .formatted(catalog.getObjectStore().getLocation(""), tableName));
+    }
+    checkArgument(
+        matches.size() == 1,
+        "Several replicas have the name %s; use one of %s instead",
+        name,
+        matches.stream().map(match -> TableNames.referToDirectory(match.directory())).toList());
+    return new ReplicaPromotion(catalog, matches.get(0));
+  }
+
+  /** Returns the location of the warehouse from which the last copy came. */
+  public String getSourceWarehouse() {
+    return replica.readState().getSourceWarehouse();
+  }
+
+  /**
+   * Fences the table in {@code source}, so that it refuses every later change but a drop, copies
+   * its last commits, and promotes the replica. No commit is lost. Returns the table's version.
+   *
+   * @throws IllegalStateException if {@code source} lacks the table, or another replica replaces it
+   */
+  @CanIgnoreReturnValue
+  public long promoteAfterFence(Catalog source) {
+    ReplicaState state = replica.readState();
+    if (state.getPromotionId().isEmpty()) {
+      requirePromotable(state);
+      try (Backup backup = new Backup(source, replica)) {
+        // Whatever stops a copy should do so before the fence, which is permanent.
+        var unusedFirst = backup.copyToHead();
+        requirePromotable(replica.readState());
+        fenceSource(source, state);
+        var unusedLast = backup.copyToHead();
+      }
+    }
+    return promoteWithoutFence();
+  }
+
+  /**
+   * Promotes the replica as it is, and sends no request to the source. The commits after the
+   * returned version are lost, and jobs that still reach the source keep writing there.
+   */
+  @CanIgnoreReturnValue
+  public long promoteWithoutFence() {
+    ReplicaState before = replica.readState();
+    if (before.getPromotionId().isEmpty()) {
+      requirePromotable(before);
+    }
+    ReplicaState state =
+        replica.replaceState(
+            current ->
+                current.getPromotionId().isEmpty()
+                    ? current.toBuilder()
+                        .setPromotionId(UUID.randomUUID().toString())
+                        .setPromotionTimestampMs(catalog.getClock().millis())
+                        .build()
+                    : current);
+    long headSequence = Math.max(state.getPublishedSequence() + 1, state.getReservedSequence());
+    if (replica.findGuard().isPresent()) {
+      writeLogObjects(state, headSequence);
+    }
+    replica.removeGuards(headSequence);
+    recordName(state.getTableName());
+    return state.getPublishedVersion();
+  }
+
+  private void requirePromotable(ReplicaState state) {
+    checkState(
+        state.getPublishedSequence() > 0,
+        "The first copy to %s has not finished; run `tablelog backup` again",
+        replica.getLocation());
+    String name = state.getTableName();
+    CatalogState names = awaitResult(catalog.getAsync().createClient().readStateIfAllowed());
+    checkState(
+        names.hasCatalog() || name.equals(replica.directory()),
+        "The name %s needs a catalog; run `tablelog upgrade-warehouse` first",
+        name);
+    Optional<String> other =
+        names
+            .findClaimant(name)
+            .filter(directory -> !directory.equals(replica.directory()))
+            .filter(
+                directory ->
+                    names.findEntry(directory).isPresent()
+                        || awaitResult(
+                                catalog
+                                    .getObjectStore()
+                                    .headObject(directory + "/" + LogFile.getKey(1)))
+                            .isPresent());
+    checkState(
+        other.isEmpty() && names.findView(name).isEmpty(),
+        "Cannot promote %s: another table or a view of its warehouse has the name %s",
+        replica.getLocation(),
+        name);
+  }
+
+  private void fenceSource(Catalog source, ReplicaState state) {
+    CommitRequest.Builder request = CommitRequest.newBuilder().setTable(replica.directory());
+    request
+        .getRecordBuilder()
+        .getFenceBuilder()
+        .setReplicaId(state.getReplicaId())
+        .setReplicaLocation(replica.getLocation());
+    // The fence of an earlier run refuses this one. The stored log also shows that the committer
+    // uses the store from which the copies come.
+    var unused =
+        awaitResult(source.getAsync().createClient().service().submitCommit(request.build()));
+    Fence fence =
+        awaitResult(source.getEngine(replica.directory()).confirmHead()).getHeader().getFence();
+    checkState(
+        fence.getReplicaId().equals(state.getReplicaId()),
+        "The source of %s is not fenced for it, but for replicaLocation=%s",
+        replica.getLocation(),
+        fence.getReplicaLocation());
+  }
+
+  /**
+   * Overwrites every sequence that a copier has reserved. The bytes follow from {@code state}, so a
+   * late write of a concurrent promotion changes nothing.
+   */
+  private void writeLogObjects(ReplicaState state, long headSequence) {
+    TableState published = replica.runWithEngine(state, (engine, engines) -> engine.confirmHead());
+    LogPosition position = published.position();
+    long timestampMs = Math.max(position.timestampMs(), state.getPromotionTimestampMs());
+    ControlState control = published.control();
+    long checksum = position.checksum();
+    List<LogRecord> records =
+        List.of(
+            LogRecord.newBuilder().setUpgradeFormat(FormatFeature.PROMOTION.toFormat()).build(),
+            LogRecord.newBuilder()
+                .setPromote(
+                    Promotion.newBuilder()
+                        .setPromotionId(state.getPromotionId())
+                        .setOldestCopied(state.getOldestCopied())
+                        .setErasureProgress(state.getErasureProgress()))
+                .build());
+    List<LogObject> pending = new ArrayList<>();
+    for (long sequence = position.sequence() + 1; sequence <= headSequence; sequence++) {
+      StateTransition transition = new StateTransition(control, sequence, timestampMs);
+      records.forEach(transition::applyRecord);
+      LogObject object =
+          transition
+              .describeState(LogObject.newBuilder())
+              .setTimeReversalSequence(position.timeReversalSequence())
+              .setRestoreBoundVersion(position.restoreBoundVersion())
+              .setAttemptId(state.getPromotionId() + "-" + sequence)
+              .setPreviousChecksum(checksum)
+              .addAllRecords(records)
+              .build();
+      pending.add(object);
+      control = transition.finishTransition();
+      checksum = LogFile.decodeBytes(sequence, LogFile.encodeBody(object)).checksum();
+      records = List.of(RetentionObjects.BARRIER);
+      if (pending.size() == 16 * CONCURRENCY || sequence == headSequence) {
+        var unused =
+            awaitResult(
+                Futures.mapConcurrently(
+                    pending,
+                    CONCURRENCY,
+                    body ->
+                        replica
+                            .getStore()
+                            .putObject(
+                                LogFile.getKey(body.getSequence()), LogFile.encodeBody(body))));
+        pending.clear();
+      }
+    }
+  }
+
+  private void recordName(String name) {
+    CatalogClient client = catalog.getAsync().createClient();
+    if (awaitResult(client.readStateIfAllowed()).hasCatalog()) {
+      String namespace = TableNames.getNamespace(name);
+      if (!namespace.equals(TableNames.DEFAULT_NAMESPACE)) {
+        catalog.createNamespace(namespace);
+      }
+      var unused =
+          awaitResult(
+              client.submitChange(
+                  CatalogChange.newBuilder().setRefreshDirectory(replica.directory())));
+    }
+  }
+}

@@ -1,0 +1,441 @@
+package io.tablelog.client;
+
+import static io.tablelog.client.TestFiles.listFiles;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.Closer;
+import com.google.common.reflect.Reflection;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.cleanup.StoredRetention;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.runtime.Listings;
+import io.tablelog.storage.MemoryObjectStore;
+import io.tablelog.storage.ObjectInfo;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StorageException;
+import io.tablelog.testing.ObjectText;
+import io.tablelog.testing.StoppingStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class BackupTest extends DirectModeFixture {
+  private static final CleanupOptions PURGE =
+      CleanupOptions.DEFAULT.withRetention(Duration.ZERO).withFullSweep(true).withErasesNow(true);
+
+  /** The list of so many files is staged. */
+  private static final int STAGED_FILE_COUNT = 200;
+
+  private final Closer closer = Closer.create();
+  private MemoryObjectStore targetStore = new MemoryObjectStore(InstantSource.system());
+
+  @AfterEach
+  void closeCatalogs() throws IOException {
+    closer.close();
+  }
+
+  @Test
+  void copiesOnlyNewObjectsAndKeepsEveryVersionSinceTheFirstCopy() {
+    appendBatch(table, 0, "a", 2);
+    assertThat(copyTable()).isEqualTo(new BackupResult(2, 2, 2, 200));
+    appendBatch(table, 1, "b", 3);
+    appendBatch(table, 2, "b", 1);
+    assertThat(copyTable()).isEqualTo(new BackupResult(4, 2, 4, 400));
+    assertThat(copyTable().objectCount()).isZero();
+    appendBatch(table, 3, "c", 1);
+
+    Table promoted = forcePromotion();
+
+    assertThat(promoted.getSnapshot().getVersion()).isEqualTo(4);
+    assertThat(promoted.getSnapshotAt(2).getFileCount()).isEqualTo(2);
+    assertThatThrownBy(() -> promoted.getSnapshotAt(1))
+        .isInstanceOf(VersionUnavailableException.class);
+    assertThat(appendBatch(promoted, 2, "b", 1).duplicate()).isTrue();
+    assertThat(appendBatch(promoted, 3, "c", 1).duplicate()).isFalse();
+    assertThat(promoted.verifyTable().problems()).isEmpty();
+  }
+
+  @Test
+  void refusesEveryUseOfAnUnpromotedReplica() {
+    IntStream.range(0, 40).forEach(batch -> appendBatch(table, batch, "a", 1));
+    table.writeCheckpoint();
+    copyTable();
+    List<String> keys = listKeys(targetStore, "tags/");
+    Catalog target = openCatalog(targetStore);
+
+    assertThatThrownBy(() -> target.loadTable("tags")).hasMessageContaining("tablelog promote");
+    assertThatThrownBy(() -> target.createTable("tags", TestFiles.DEFINITION))
+        .hasMessageContaining("tablelog promote");
+    assertThatThrownBy(() -> target.cleanupTable("tags", PURGE))
+        .hasMessageContaining("tablelog promote");
+    assertThat(listKeys(targetStore, "tags/")).isEqualTo(keys);
+  }
+
+  @Test
+  void promotesAConsistentTableWhereverACopyStopped() throws Exception {
+    for (int writeCount = 0; ; writeCount++) {
+      targetStore = new MemoryObjectStore(InstantSource.system());
+      String name = "t" + writeCount;
+      Table source = catalog.createTable(name, TestFiles.DEFINITION);
+      appendBatch(source, 0, "a", 1);
+      copyTable(name, targetStore);
+      appendBatch(source, 1, "a", 1);
+      source.writeCheckpoint();
+      appendBatch(source, 2, "a", 1);
+      StoppingStore<ObjectStore> stopping =
+          new StoppingStore<>(ObjectStore.class, targetStore, writeCount);
+      runUntilStop(stopping, () -> copyTable(name, stopping.createView()));
+
+      Table promoted = forcePromotion(name);
+      stopping.deliverWrites();
+
+      assertThat(promoted.getSnapshot().getFileCount()).isEqualTo(stopping.hasStopped() ? 1 : 3);
+      IntStream.range(0, 3).forEach(batch -> appendBatch(promoted, batch, "a", 1));
+      Table reopened = openCatalog(targetStore).loadTable(name);
+      assertThat(reopened.getSnapshot().getFileCount()).isEqualTo(3);
+      assertThat(reopened.verifyTable().problems()).isEmpty();
+      if (!stopping.hasStopped()) {
+        assertThat(writeCount).isGreaterThan(10);
+        return;
+      }
+    }
+  }
+
+  @Test
+  void finishesAFirstCopyAndAPromotionWhereverTheyStopped() throws Exception {
+    for (int writeCount = 0; ; writeCount++) {
+      targetStore = new MemoryObjectStore(InstantSource.system());
+      String name = "t" + writeCount;
+      appendBatch(catalog.createTable(name, TestFiles.DEFINITION), 0, "a", 1);
+      StoppingStore<ObjectStore> stopping =
+          new StoppingStore<>(ObjectStore.class, targetStore, writeCount);
+      runUntilStop(
+          stopping,
+          () -> {
+            copyTable(name, stopping.createView());
+            ReplicaPromotion.findReplica(openCatalog(stopping.createView()), name)
+                .promoteWithoutFence();
+          });
+      if (new Replica(targetStore, name)
+          .findState()
+          .filter(state -> !state.getPromotionId().isEmpty())
+          .isEmpty()) {
+        copyTable(name, targetStore);
+      }
+
+      appendBatch(forcePromotion(name), 1, "a", 1);
+      stopping.deliverWrites();
+
+      Table reopened = openCatalog(targetStore).loadTable(name);
+      assertThat(reopened.getSnapshot().getFileCount()).isEqualTo(2);
+      assertThat(reopened.verifyTable().problems()).isEmpty();
+      if (!stopping.hasStopped()) {
+        return;
+      }
+    }
+  }
+
+  @Test
+  void fencesTheSourceAndLosesNoCommit() {
+    copyTable();
+    MemoryObjectStore secondStore = new MemoryObjectStore(InstantSource.system());
+    copyTable("tags", secondStore);
+    appendBatch(table, 0, "a", 1);
+    ReplicaPromotion promotion = ReplicaPromotion.findReplica(openCatalog(targetStore), "tags");
+
+    assertThat(promotion.promoteAfterFence(catalog)).isEqualTo(2);
+    assertThat(promotion.promoteAfterFence(catalog)).isEqualTo(2);
+
+    assertThatThrownBy(() -> appendBatch(table, 1, "a", 1))
+        .isInstanceOf(TableDroppedException.class)
+        .hasMessageContaining("promoted");
+    assertThatThrownBy(
+            () ->
+                ReplicaPromotion.findReplica(openCatalog(secondStore), "tags")
+                    .promoteAfterFence(catalog))
+        .hasMessageContaining("not fenced for it");
+    assertThatThrownBy(this::copyTable).hasMessageContaining("has been promoted");
+    Table promoted = openCatalog(targetStore).loadTable("tags");
+    assertThat(appendBatch(promoted, 1, "a", 1).version()).isEqualTo(3);
+    assertThat(promoted.verifyTable().problems()).isEmpty();
+
+    catalog.dropTable("tags");
+    assertThatThrownBy(() -> catalog.undropTable("tags")).hasMessageContaining("promoted");
+    assertThatThrownBy(() -> catalog.createTable("tags", TestFiles.DEFINITION))
+        .hasMessageContaining("promoted");
+    catalog.cleanupTable("tags", PURGE);
+    assertThat(listKeys(store, "tags/data/")).isEmpty();
+  }
+
+  @Test
+  void refusesStateAndFilesFromTheLostTail() {
+    appendBatch(table, 0, "a", 1);
+    DurableLease copiedLease = table.openLease(Duration.ofHours(1));
+    copyTable();
+    appendBatch(table, 1, "a", 1);
+    DurableLease lostLease = table.openLease(Duration.ofHours(1));
+    String formerId = table.getId();
+
+    Table promoted = forcePromotion();
+
+    assertThat(promoted.getLeases()).isEmpty();
+    IntStream.range(0, 5).forEach(index -> promoted.openLease(Duration.ofHours(1)).close());
+    for (DurableLease lease : List.of(copiedLease, lostLease)) {
+      List<DataFile> files = TestFiles.createFiles(lease.createFileAllocator(), "a", 1);
+      assertThatThrownBy(() -> promoted.commitFiles(files, BatchId.of("sink", 0)))
+          .isInstanceOf(LeaseClosedException.class);
+    }
+    assertThat(promoted.getId()).isNotEqualTo(formerId);
+    assertThat(promoted.resumeReader(formerId, 2).getSnapshotAt(2).getFileCount()).isEqualTo(1);
+    assertThatThrownBy(() -> promoted.resumeReader(formerId, 3))
+        .isInstanceOf(ResumeRefusedException.class);
+    TableIdentity identity = promoted.getIdentity();
+    identity.checkSinkState(formerId, Optional.of(BatchId.of("w", 0)), List.of());
+    assertThatThrownBy(
+            () -> identity.checkSinkState(formerId, Optional.of(BatchId.of("w", 1)), List.of()))
+        .isInstanceOf(ResumeRefusedException.class);
+  }
+
+  @Test
+  void erasesWhatTheSourceErasedBetweenTwoCopies() {
+    appendBatch(table, 0, "SECRET", STAGED_FILE_COUNT);
+    appendBatch(table, 1, "kept", 1);
+    table.writeCheckpoint();
+    copyTable();
+    assertThat(findValue("SECRET")).anyMatch(key -> key.contains("/metadata/"));
+    appendBatch(table, 2, "SECRET", STAGED_FILE_COUNT);
+    appendBatch(table, 3, "kept", 1);
+    removeSecrets();
+    table.runCleanup(PURGE);
+
+    copyTable();
+
+    assertThat(findValue("SECRET")).isEmpty();
+    assertThat(listKeys(targetStore, "tags/data/"))
+        .hasSize(2)
+        .isEqualTo(listKeys(store, "tags/data/"));
+    Table promoted = forcePromotion();
+    assertThat(listFiles(promoted)).isEqualTo(listFiles(table));
+    assertThat(appendBatch(promoted, 2, "a", 1).duplicate()).isTrue();
+    assertThat(promoted.verifyTable().problems()).isEmpty();
+  }
+
+  @Test
+  void erasesTheStagedListsOfCommitsThatAPromotionCutOff() throws Exception {
+    copyTable();
+    appendBatch(table, 0, "SECRET", STAGED_FILE_COUNT);
+    StoppingStore<ObjectStore> stopping =
+        new StoppingStore<>(ObjectStore.class, targetStore, STAGED_FILE_COUNT + 1);
+    runUntilStop(stopping, () -> copyTable("tags", stopping.createView()));
+    assertThat(findValue("SECRET")).isNotEmpty();
+
+    forcePromotion().runCleanup(PURGE);
+
+    assertThat(findValue("SECRET")).isEmpty();
+    assertThat(listKeys(targetStore, "tags/data/")).isEmpty();
+  }
+
+  @Test
+  void keepsTheReplicaWhenTheSourceLosesAFile() {
+    appendBatch(table, 0, "a", 1);
+    copyTable();
+    appendBatch(table, 1, "a", 1);
+    store.deleteObjects(listKeys(store, "tags/data/")).join();
+
+    assertThatThrownBy(this::copyTable).hasMessageContaining("missing");
+
+    Table promoted = forcePromotion();
+    assertThat(promoted.getSnapshot().getFileCount()).isEqualTo(1);
+    assertThat(promoted.verifyTable().problems()).isEmpty();
+  }
+
+  @Test
+  void refusesImportedFilesAndForeignDirectoriesBeforeItCopies() {
+    Table importing = catalog.createTable("importing", TestFiles.DEFINITION);
+    importing.importFiles("/lake", List.of(TestFiles.createFile("/lake/0.parquet", "a")));
+    assertThatThrownBy(() -> copyTable("importing", targetStore))
+        .hasMessageContaining("imported file /lake/0.parquet");
+    assertThat(listKeys(targetStore, "")).isEmpty();
+
+    assertThatThrownBy(() -> copyTable("tags", store)).hasMessageContaining("holds a table");
+
+    copyTable();
+    Catalog other = openCatalog(new MemoryObjectStore(InstantSource.system()));
+    appendBatch(other.createTable("tags", TestFiles.DEFINITION), 0, "a", 1);
+    try (Backup backup = Backup.openBackup(other, "tags", openCatalog(targetStore))) {
+      assertThatThrownBy(backup::copyChanges).hasMessageContaining("another table");
+    }
+
+    table.importFiles("/lake", List.of(TestFiles.createFile("/lake/0.parquet", "a")));
+    assertThatThrownBy(this::copyTable).hasMessageContaining("imported file");
+    assertThat(forcePromotion().getSnapshot().getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsTheNameAndTheStoredRetention() {
+    copyTable();
+    catalog.createNamespace("sales");
+    catalog.renameTable("tags", "sales.labels");
+    catalog.cleanupTable("sales.labels", CleanupOptions.DEFAULT.withRetention(Duration.ofDays(30)));
+    copyTable("sales.labels", targetStore);
+
+    Table promoted = forcePromotion("sales.labels");
+
+    assertThat(promoted.getCatalog().listTables()).containsExactly("sales.labels");
+    assertThat(StoredRetention.readRetention(promoted.getObjectStore()).join().period())
+        .isEqualTo(Duration.ofDays(30));
+  }
+
+  @Test
+  void restoresEveryBatchOnceAfterTheSourceIsDestroyedUnderLoad() throws Exception {
+    int writerCount = 8;
+    AtomicBoolean isDestroyed = new AtomicBoolean();
+    Catalog primary =
+        openCatalog(
+            Reflection.newProxy(
+                ObjectStore.class,
+                (proxy, method, arguments) ->
+                    isDestroyed.get() && method.getReturnType() == CompletableFuture.class
+                        ? CompletableFuture.failedFuture(
+                            new StorageException("NoSuchBucket", false))
+                        : method.invoke(store, arguments)));
+    Table source = primary.loadTable("tags");
+    AtomicLong copiedVersion = new AtomicLong();
+    ExecutorService executor = Executors.newCachedThreadPool();
+    closer.register(executor::shutdownNow);
+    Backup backup = Backup.openBackup(primary, "tags", openCatalog(targetStore));
+    Future<?> copier =
+        executor.submit(
+            () -> backup.copyContinuously(result -> copiedVersion.set(result.version())));
+    List<Future<Integer>> writers = new ArrayList<>();
+    for (int writer = 0; writer < writerCount; writer++) {
+      String writerId = "w" + writer;
+      writers.add(
+          executor.submit(
+              () -> {
+                for (int batch = 0; ; batch++) {
+                  try {
+                    appendBatch(source, BatchId.of(writerId, batch), writerId + "-" + batch, 1);
+                    Thread.sleep(20);
+                  } catch (RuntimeException failure) {
+                    assertThat(isDestroyed).isTrue();
+                    return batch + 1;
+                  }
+                }
+              }));
+    }
+    while (copiedVersion.get() < 200 && !copier.isDone()) {
+      Thread.sleep(10);
+    }
+    assertThat(copier).isNotDone();
+    long lastVersion = appendBatch(source, 0, "last", 1).version();
+    isDestroyed.set(true);
+
+    Table promoted = forcePromotion();
+
+    assertThat(promoted.getSnapshot().getVersion()).isGreaterThanOrEqualTo(200);
+    boolean hasLastBatch = promoted.getSnapshot().getVersion() >= lastVersion;
+    assertThat(appendBatch(promoted, 0, "last", 1).duplicate()).isEqualTo(hasLastBatch);
+    long expectedCount = 1;
+    for (int writer = 0; writer < writerCount; writer++) {
+      int batchCount = writers.get(writer).get(1, TimeUnit.MINUTES);
+      for (int batch = 0; batch < batchCount; batch++) {
+        appendBatch(promoted, BatchId.of("w" + writer, batch), "w" + writer + "-" + batch, 1);
+      }
+      expectedCount += batchCount;
+    }
+    assertThat(listFiles(promoted))
+        .map(DataFile::getPartition)
+        .doesNotHaveDuplicates()
+        .hasSize((int) expectedCount);
+    assertThat(promoted.verifyTable().problems()).isEmpty();
+  }
+
+  private static void runUntilStop(StoppingStore<ObjectStore> stopping, Runnable process) {
+    try {
+      process.run();
+    } catch (RuntimeException failure) {
+      assertThat(stopping.hasStopped()).as("%s", failure).isTrue();
+    }
+  }
+
+  private Catalog openCatalog(ObjectStore warehouse) {
+    Catalog opened = Catalog.builder().setObjectStore(warehouse).build();
+    closer.register(opened::close);
+    return opened;
+  }
+
+  @CanIgnoreReturnValue
+  private BackupResult copyTable() {
+    return copyTable("tags", targetStore);
+  }
+
+  @CanIgnoreReturnValue
+  private BackupResult copyTable(String name, ObjectStore target) {
+    try (Backup backup = Backup.openBackup(catalog, name, openCatalog(target))) {
+      return backup.copyChanges();
+    }
+  }
+
+  private Table forcePromotion() {
+    return forcePromotion("tags");
+  }
+
+  private Table forcePromotion(String name) {
+    Catalog target = openCatalog(targetStore);
+    ReplicaPromotion.findReplica(target, name).promoteWithoutFence();
+    return target.loadTable(name);
+  }
+
+  @CanIgnoreReturnValue
+  private static Committed appendBatch(Table table, int batchNumber, String tag, int fileCount) {
+    String value = fileCount == STAGED_FILE_COUNT ? tag + "x".repeat(900) : tag;
+    return appendBatch(table, BatchId.of("w", batchNumber), value, fileCount);
+  }
+
+  @CanIgnoreReturnValue
+  private static Committed appendBatch(Table table, BatchId batch, String tag, int fileCount) {
+    try (Append append = table.beginAppend()) {
+      TestFiles.storeFiles(table, TestFiles.addFiles(append, tag, fileCount));
+      return append.commitBatch(batch);
+    }
+  }
+
+  private void removeSecrets() {
+    try (Transaction deletion = table.beginTransaction()) {
+      deletion.removeFiles(deletion.scanFiles(TestFiles.hasTag("SECRET" + "x".repeat(900))));
+      deletion.commitWithoutBatchId();
+    }
+  }
+
+  /** Returns the keys of the replica's objects that hold {@code value}. */
+  private List<String> findValue(String value) {
+    return listKeys(targetStore, "").stream()
+        .filter(
+            key ->
+                ObjectText.decodeObject(targetStore.getObject(key).join().orElseThrow().bytes())
+                    .contains(value))
+        .toList();
+  }
+
+  private static List<String> listKeys(ObjectStore store, String prefix) {
+    List<ObjectInfo> objects = new ArrayList<>();
+    Listings.visitRange(store, prefix, "", null, objects::addAll).join();
+    return objects.stream().map(ObjectInfo::key).toList();
+  }
+}
