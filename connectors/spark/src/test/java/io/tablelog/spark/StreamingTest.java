@@ -212,7 +212,7 @@ class StreamingTest extends StreamFixture {
   void refusesOptionsThatItCannotApply() {
     Map.of(
             "readChangeFeed",
-            "true",
+            "maybe",
             "failOnDataLoss",
             "false",
             "excludeRegex",
@@ -410,6 +410,15 @@ class StreamingTest extends StreamFixture {
     runSql("INSERT INTO input VALUES (5, 'a')");
     copyStream(Map.of());
     assertOutput("1", "2", "3", "4", "5");
+  }
+
+  @Test
+  void startsBeforeUndrop() throws Exception {
+    runSql("DROP TABLE input");
+    catalog.undropTable("input");
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    copyStream(Map.of("startingVersion", "0"));
+    assertOutput("1", "2", "3", "4");
   }
 
   @Test

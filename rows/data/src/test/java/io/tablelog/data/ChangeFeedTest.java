@@ -173,6 +173,25 @@ final class ChangeFeedTest extends WarehouseTest {
   }
 
   @Test
+  void continuesAcrossUndropUntilThoseVersionsExpire() {
+    Table original = createTenRows();
+    String tableId = original.getId();
+    engine.deleteRows(original, "id = 1").commitWithoutBatchId();
+    catalog.dropTable("t");
+    catalog.undropTable("t");
+    Table table = catalog.loadTable("t");
+    long version = engine.deleteRows(table, "id = 2").commitWithoutBatchId().version();
+    assertThat(engine.readChangedRows(table, 0, version)).hasSize(9 + 1);
+    Table resumed = table.resumeReader(tableId, 2);
+    assertThat(engine.readChangedRows(resumed, 2, version))
+        .map(row -> row.type() + " " + row.values().get("id"))
+        .containsExactly("DELETE 1", "DELETE 2");
+    table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO));
+    assertThatThrownBy(() -> Iterables.size(engine.readChangedRows(resumed, 2, version)))
+        .hasMessageContaining("version 3 of table t have expired");
+  }
+
+  @Test
   void refusesVersionsOutsideTheTable() {
     Table dropped = createTenRows();
     assertThatThrownBy(() -> engine.readChangedRows(dropped, 0, 3))

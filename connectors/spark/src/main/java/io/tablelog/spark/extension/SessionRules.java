@@ -20,6 +20,7 @@ final class SessionRules {
   static List<Rule<LogicalPlan>> createHintRules() {
     return List.of(
         new RefuseStreamTimeTravel(),
+        new ResolveChangeFeeds(),
         new CheckStatements(),
         new ResolveWriteTargets(),
         new KeepUpsertColumns(),
@@ -44,6 +45,7 @@ final class SessionRules {
     extensions.injectCheckRule(session -> RddReads::recordOrigin);
     // Spark 4.2 may bind the parameter of an IDENTIFIER clause after the hint rules.
     extensions.injectResolutionRule(session -> new ResolveWriteTargets());
+    extensions.injectResolutionRule(session -> new ResolveChangeFeeds());
     extensions.injectResolutionRule(session -> new KeepUpsertColumns());
     extensions.injectResolutionRule(session -> new AlignAssignments());
     extensions.injectPlanNormalizationRule(RefreshStaleCaches::new);

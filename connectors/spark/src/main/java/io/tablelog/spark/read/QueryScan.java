@@ -124,7 +124,9 @@ public final class QueryScan extends FileScan {
 
   @Override
   public MicroBatchStream toMicroBatchStream(String checkpointLocation) {
-    return Interrupts.callInterruptibly(() -> new AppendStream(getVersion(), options));
+    StreamOptions parsed = StreamOptions.parseForAppends(options);
+    return Interrupts.callInterruptibly(
+        () -> new TableStream(getVersion(), parsed, new AppendContent(getVersion(), parsed)));
   }
 
   /** Equal scans let Spark reuse exchanges and subqueries. */

@@ -11,14 +11,11 @@ public final class ReadOptions {
    * A table's schema covers all of its files, so both values of mergeSchema give the same columns.
    */
   private static final OptionSet OPTIONS =
-      OptionSet.of(
-              "read option",
-              OptionSpec.ofBoolean("mergeSchema"),
-              OptionSpec.ofChoice("readChangeFeed", "false"))
+      OptionSet.of("read option", OptionSpec.ofBoolean("mergeSchema"), FeedTable.DISABLED_OPTION)
           .withRemedy(
               "use versionAsOf or timestampAsOf", "snapshot-id", "as-of-timestamp", "branch", "tag")
           .withRemedy(
-              "a batch query reads one version; use a stream to read a range of commits",
+              "a batch query reads one version; set readChangeFeed=true to read a range of commits",
               "startingVersion",
               "endingVersion",
               "startingTimestamp",

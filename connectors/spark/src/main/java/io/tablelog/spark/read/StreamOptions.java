@@ -14,10 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.apache.spark.sql.catalyst.util.DateTimeUtils;
-import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
-import org.apache.spark.unsafe.types.UTF8String;
 
 /** The options of the streaming source, under Tablelog's, Delta's and Iceberg's names. */
 final class StreamOptions {
@@ -29,7 +26,7 @@ final class StreamOptions {
               "starting-version", "a version or latest", text -> text.toLowerCase(Locale.ROOT))
           .requireValue(text -> text.matches(LATEST + "|[0-9]{1,18}"));
   private static final OptionSpec<Instant> STARTING_TIMESTAMP =
-      OptionSpec.of("starting-timestamp", "a date or a timestamp", StreamOptions::parseTimestamp);
+      CommitBounds.declareTimestampOption("starting-timestamp");
   private static final OptionSpec<Long> STARTING_EPOCH_MILLIS =
       OptionSpec.ofLong("stream-from-timestamp", 0);
   private static final OptionSpec<Long> MAX_FILES =
@@ -57,14 +54,9 @@ final class StreamOptions {
               MAX_FILES,
               MAX_BYTES,
               MAX_ROWS,
-              SKIP_CHANGE_COMMITS,
-              SKIP_DELETES,
-              SKIP_OVERWRITES,
-              READ_REWRITES,
               // False permits any order, so both values get the order of event time.
               OptionSpec.ofBoolean("withEventTimeOrder"),
-              OptionSpec.ofChoice("failOnDataLoss", "true"),
-              OptionSpec.ofChoice("readChangeFeed", "false").withAliases("readChangeData"))
+              OptionSpec.ofChoice("failOnDataLoss", "true"))
           .withSparkOptions("path")
           .withRemedy(
               "use starting-version or starting-timestamp to select the first commit",
@@ -74,26 +66,56 @@ final class StreamOptions {
               "as-of-timestamp",
               "start-snapshot-id");
 
+  private static final OptionSet APPEND_OPTIONS =
+      OPTIONS.withOptions(
+          List.of(
+              SKIP_CHANGE_COMMITS,
+              SKIP_DELETES,
+              SKIP_OVERWRITES,
+              READ_REWRITES,
+              FeedTable.DISABLED_OPTION));
+  private static final OptionSet FEED_OPTIONS =
+      OPTIONS
+          .withOptions(List.of(FeedTable.OPTION))
+          .withRemedy(
+              "a stream of the change feed reads every commit",
+              SKIP_CHANGE_COMMITS.name(),
+              SKIP_DELETES.name(),
+              SKIP_OVERWRITES.name(),
+              READ_REWRITES.name());
+
   private final OptionValues values;
 
-  StreamOptions(CaseInsensitiveStringMap options) {
-    values = OPTIONS.parseOptions(options.asCaseSensitiveMap());
+  private StreamOptions(OptionSet supported, CaseInsensitiveStringMap options) {
+    values = supported.parseOptions(options.asCaseSensitiveMap());
     checkArgument(
         listStartValues().size() <= 1,
         "Set at most one of the stream source options starting-version, starting-timestamp and stream-from-timestamp");
+  }
+
+  static StreamOptions parseForAppends(CaseInsensitiveStringMap options) {
+    return new StreamOptions(APPEND_OPTIONS, options);
+  }
+
+  static StreamOptions parseForFeed(CaseInsensitiveStringMap options) {
+    return new StreamOptions(FEED_OPTIONS, options);
   }
 
   /**
    * Returns the version after which a new stream reads commits, or empty if it reads a snapshot.
    */
   Optional<Long> resolveStart(Table table, Snapshot head) {
-    return values
-        .findValue(STARTING_VERSION)
-        .map(text -> text.equals(LATEST) ? head.getVersion() : Long.parseLong(text) - 1)
-        .or(
-            () ->
-                findStartTime().map(time -> findVersionBefore(table, head.getIncarnation(), time)))
-        .map(version -> Math.max(version, head.getIncarnation()));
+    Optional<String> version = values.findValue(STARTING_VERSION);
+    if (version.isEmpty()) {
+      return findStartTime()
+          .map(time -> new CommitBounds(table, head.getVersion()).findVersionBefore(time));
+    } else if (version.get().equals(LATEST)) {
+      return Optional.of(head.getVersion());
+    }
+    CommitBounds bounds = new CommitBounds(table, head.getVersion());
+    return version
+        .map(Long::parseLong)
+        .map(isEnabled(FeedTable.OPTION) ? bounds::resolveFeedStart : bounds::resolveStart);
   }
 
   Optional<Instant> findStartTime() {
@@ -151,21 +173,5 @@ final class StreamOptions {
     return Stream.of(STARTING_VERSION, STARTING_TIMESTAMP, STARTING_EPOCH_MILLIS)
         .<Object>flatMap(option -> values.findValue(option).stream())
         .toList();
-  }
-
-  private static long findVersionBefore(Table table, long incarnation, Instant time) {
-    HistoryEntry creation = table.readHistory(incarnation - 1, incarnation).iterator().next();
-    return creation.timestamp().isBefore(time)
-        ? table.getSnapshotAt(time.minusNanos(1)).getVersion()
-        : 0;
-  }
-
-  private static Instant parseTimestamp(String text) {
-    var micros =
-        DateTimeUtils.stringToTimestamp(
-            UTF8String.fromString(text),
-            DateTimeUtils.getZoneId(SQLConf.get().sessionLocalTimeZone()));
-    checkArgument(micros.isDefined());
-    return DateTimeUtils.microsToInstant((Long) micros.get());
   }
 }

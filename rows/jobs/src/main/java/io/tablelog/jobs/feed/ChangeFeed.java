@@ -58,11 +58,13 @@ public final class ChangeFeed {
           "Version %d of table %s is not committed; the newest version is %d"
               .formatted(throughVersion, table.getName(), head.getVersion()));
     }
-    // A redacted commit, whose files lack partition values, may have expired after head was read.
-    return FluentIterable.from(
-            table.readChanges(afterVersion, throughVersion, Predicates.alwaysTrue()))
-        .transformAndConcat(
-            change -> planCommit(change, change.isRedacted() ? table.getSnapshot() : head));
+    return () -> {
+      RetentionCheck retention = new RetentionCheck(table, head);
+      return FluentIterable.from(
+              table.readChanges(afterVersion, throughVersion, Predicates.alwaysTrue()))
+          .transformAndConcat(change -> planCommit(change, retention))
+          .iterator();
+    };
   }
 
   /** Returns splits that have the live rows of {@code files} as inserts of {@code version}. */
@@ -103,22 +105,14 @@ public final class ChangeFeed {
         + FileRows.sumRowCounts(split.counterparts()) * ROW_COST;
   }
 
-  /** Throws unless {@code head} retains each version whose files {@code split} reads. */
-  static void checkRetained(ChangeSplit split, Snapshot head) {
-    boolean readsPreviousVersion = split.isBefore() || !split.counterparts().isEmpty();
-    if (split.version() - (readsPreviousVersion ? 1 : 0) < head.getOldestRetainedVersion()) {
-      throw new VersionUnavailableException(
-          ("The row changes of version %d of table %s have expired; the oldest retained version is"
-                  + " %d. Read a retained version in full and continue from there, and raise the"
-                  + " table's retention if readers lag this far")
-              .formatted(split.version(), head.getTableName(), head.getOldestRetainedVersion()));
+  private static List<ChangeSplit> planCommit(Change change, RetentionCheck retention) {
+    long version = change.entry().version();
+    List<ChangeSplit> splits = splitDelta(version, change.entry().timestamp(), RowDelta.of(change));
+    // Such a commit, whose files lack partition values, may have expired during the iteration.
+    if (change.isRedacted() && !splits.isEmpty()) {
+      throw retention.createError(version);
     }
-  }
-
-  private static List<ChangeSplit> planCommit(Change change, Snapshot head) {
-    List<ChangeSplit> splits =
-        splitDelta(change.entry().version(), change.entry().timestamp(), RowDelta.of(change));
-    splits.forEach(split -> checkRetained(split, head));
+    splits.forEach(retention::checkSplit);
     return splits;
   }
 

@@ -60,7 +60,7 @@ public final class ChangedRows implements Iterable<ChangedRow> {
       return cursor.advanceRow();
     } catch (ObjectNotFoundException e) {
       // Cleanup may have deleted the file after the split was planned.
-      ChangeFeed.checkRetained(cursor.getSplit(), table.getSnapshot());
+      new RetentionCheck(table, table.getSnapshot()).checkSplit(cursor.getSplit());
       throw e;
     }
   }

@@ -3,26 +3,19 @@ package io.tablelog.spark.read;
 import static com.google.common.base.Preconditions.checkState;
 import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 
-import io.tablelog.client.Change;
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableIdentity;
-import io.tablelog.core.expression.BoundPredicate;
-import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
-import io.tablelog.core.schema.PrimaryKey;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.jobs.StreamSchemas;
 import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableVersion;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.connector.read.PartitionReaderFactory;
@@ -33,14 +26,13 @@ import org.apache.spark.sql.connector.read.streaming.ReadLimit;
 import org.apache.spark.sql.connector.read.streaming.SupportsTriggerAvailableNow;
 import org.apache.spark.sql.execution.datasources.v2.StreamingDataSourceV2ScanRelation;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
-import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The streaming source: the rows of an initial snapshot, then those of each later append. The files
- * between two offsets depend only on the log, so a replayed micro-batch has the same rows.
+ * The streaming source: an initial snapshot, then each later commit. The rows between two offsets
+ * depend only on the log, so a replayed micro-batch has the same rows.
  */
-public final class AppendStream implements MicroBatchStream, SupportsTriggerAvailableNow {
+public final class TableStream implements MicroBatchStream, SupportsTriggerAvailableNow {
   private final StreamExecution query = StreamingQueries.getCurrentQuery();
   private final TableVersion plannedVersion;
   private final Table table;
@@ -48,12 +40,14 @@ public final class AppendStream implements MicroBatchStream, SupportsTriggerAvai
   private final String tableId;
   private final long incarnation;
   private final StreamOptions options;
+  private final StreamContent content;
   private Snapshot head;
   private boolean followsHead = true;
   private @Nullable InitialSnapshot snapshot;
 
-  AppendStream(TableVersion plannedVersion, CaseInsensitiveStringMap options) {
-    this.options = new StreamOptions(options);
+  TableStream(TableVersion plannedVersion, StreamOptions options, StreamContent content) {
+    this.options = options;
+    this.content = content;
     this.plannedVersion = plannedVersion;
     this.identity = plannedVersion.table().getIdentity();
     this.tableId = identity.getId();
@@ -174,15 +168,10 @@ public final class AppendStream implements MicroBatchStream, SupportsTriggerAvai
     long endVersion = afterVersion;
     for (HistoryEntry entry : table.readHistory(afterVersion, head.getVersion())) {
       // The rows before a rejected commit are delivered first.
-      if (budget.isExhausted()
-          || (endVersion > afterVersion
-              && options.chooseAction(entry) == StreamOptions.CommitAction.FAIL)) {
+      if (budget.isExhausted() || (endVersion > afterVersion && content.rejectsCommit(entry))) {
         break;
       }
-      if (readsCommit(entry)) {
-        budget.subtractInput(
-            entry.added().fileCount(), entry.added().byteCount(), entry.added().rowCount());
-      }
+      content.admitCommit(entry, budget);
       endVersion = entry.version();
     }
     return keepsFirstFormat(start)
@@ -201,67 +190,22 @@ public final class AppendStream implements MicroBatchStream, SupportsTriggerAvai
 
   @Override
   public InputPartition[] planInputPartitions(Offset start, Offset end) {
-    List<DataFile> files =
-        callInterruptibly(() -> listFiles((StreamOffset) start, (StreamOffset) end));
-    checkPromotedColumns(files, ((StreamOffset) end).version);
-    return FileTask.planTasks(files, createFileReaderFactory()::readsFile);
+    return callInterruptibly(() -> planTasks((StreamOffset) start, (StreamOffset) end));
   }
 
-  /** Spark reads a null as 0 if the planned column is not null, and omits filters on nulls. */
-  private void checkPromotedColumns(List<DataFile> files, long endVersion) {
-    for (int fieldId : listPromotedFieldIds()) {
-      checkState(
-          files.stream()
-              .noneMatch(new BoundPredicate.IsNull(fieldId, /* negated= */ false)::mayMatch),
-          "The rows up to version %s of table %s may have a null in column '%s', which the primary key has since made not null; drop the key until the stream has passed that version, or use a new checkpoint location and a later start",
-          endVersion,
-          table.getName(),
-          plannedVersion.getSchema().getField(fieldId).name());
-    }
-  }
-
-  /** Returns the columns that are planned as not null, but were nullable in earlier versions. */
-  private List<Integer> listPromotedFieldIds() {
-    Schema planned = plannedVersion.getSchema();
-    return head
-        .getDefinition()
-        .findPrimaryKey()
-        .map(PrimaryKey::promotedFieldIds)
-        .orElse(List.of())
-        .stream()
-        .filter(id -> planned.findField(id).filter(field -> !field.nullable()).isPresent())
-        .toList();
-  }
-
-  private List<DataFile> listFiles(StreamOffset start, StreamOffset end) {
+  private InputPartition[] planTasks(StreamOffset start, StreamOffset end) {
     Optional<Long> afterVersion = findAfterVersion(start, end);
-    if (afterVersion.isEmpty()) {
-      List<DataFile> files = loadSnapshot(end).files();
-      return files.subList(
-          start.snapshotFileIndex,
-          end.snapshotFileIndex == StreamOffset.COMPLETE ? files.size() : end.snapshotFileIndex);
+    if (afterVersion.isPresent()) {
+      return content.planCommits(
+          createContext(), Math.min(afterVersion.get(), end.version), end.version);
     }
-    List<DataFile> files = new ArrayList<>();
-    for (Change change :
-        table.readChanges(
-            Math.min(afterVersion.get(), end.version), end.version, Predicates.alwaysTrue())) {
-      if (readsCommit(change.entry())) {
-        files.addAll(listFilesWithNewRows(change));
-      }
-    }
-    return files;
-  }
-
-  /** Omits each file that is added again only because its deletion vector has grown. */
-  private static List<DataFile> listFilesWithNewRows(Change change) {
-    Map<String, Long> previousRowCounts =
-        change.removedFiles().stream()
-            .collect(Collectors.toMap(DataFile::getPhysicalPath, DataFile::getLiveRowCount));
-    return change.addedFiles().stream()
-        .filter(
-            file ->
-                file.getLiveRowCount() > previousRowCounts.getOrDefault(file.getPhysicalPath(), 0L))
-        .toList();
+    List<DataFile> files = loadSnapshot(end).files();
+    return content.planSnapshot(
+        createContext(),
+        end.version,
+        files.subList(
+            start.snapshotFileIndex,
+            end.snapshotFileIndex == StreamOffset.COMPLETE ? files.size() : end.snapshotFileIndex));
   }
 
   /** Returns {@link StreamOffset#afterVersion} of {@code end}, which the first release omitted. */
@@ -274,18 +218,6 @@ public final class AppendStream implements MicroBatchStream, SupportsTriggerAvai
             && end.snapshotFileIndex == StreamOffset.COMPLETE
         ? options.resolveStart(table, head)
         : Optional.ofNullable(end.afterVersion);
-  }
-
-  /** Returns whether the stream delivers the files that {@code entry} adds. */
-  private boolean readsCommit(HistoryEntry entry) {
-    StreamOptions.CommitAction action = options.chooseAction(entry);
-    checkState(
-        action != StreamOptions.CommitAction.FAIL,
-        "Version %s of table %s (%s) changes or deletes rows, which a stream of appends cannot represent; set skip-change-commits=true to ignore such commits",
-        entry.version(),
-        table.getName(),
-        entry.operation());
-    return action == StreamOptions.CommitAction.READ;
   }
 
   /**
@@ -318,7 +250,7 @@ public final class AppendStream implements MicroBatchStream, SupportsTriggerAvai
     if (snapshot == null || snapshot.version() != offset.version) {
       snapshot =
           InitialSnapshot.loadFiles(
-              table, offset.version, offset.orderFieldId, listPromotedFieldIds());
+              table, offset.version, offset.orderFieldId, content.listStatisticsFieldIds(head));
     }
     return snapshot;
   }
@@ -341,14 +273,13 @@ public final class AppendStream implements MicroBatchStream, SupportsTriggerAvai
         .get();
   }
 
-  private FileReaderFactory createFileReaderFactory() {
-    return FileReaderFactory.createFactory(plannedVersion, getRelation().schema(), List.of())
-        .withImportedNames(head.getDefinition());
+  private StreamContent.Context createContext() {
+    return new StreamContent.Context(table, head, getRelation().schema());
   }
 
   @Override
   public PartitionReaderFactory createReaderFactory() {
-    return createFileReaderFactory();
+    return content.createReaderFactory(createContext());
   }
 
   @Override

@@ -1,0 +1,55 @@
+package io.tablelog.spark.read;
+
+import io.tablelog.client.HistoryEntry;
+import io.tablelog.client.Snapshot;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.jobs.feed.ChangeFeed;
+import io.tablelog.spark.session.TableVersion;
+import java.time.Instant;
+import java.util.List;
+import org.apache.spark.sql.connector.read.InputPartition;
+import org.apache.spark.sql.connector.read.PartitionReaderFactory;
+
+/** A stream of the change feed. The rows of the initial snapshot are inserts of its version. */
+record FeedContent(TableVersion plannedVersion) implements StreamContent {
+  @Override
+  public boolean rejectsCommit(HistoryEntry entry) {
+    return false;
+  }
+
+  /** The log has no totals of changed rows, so these are upper bounds. */
+  @Override
+  public void admitCommit(HistoryEntry entry, MicroBatchBudget budget) {
+    if (entry.kind() != HistoryEntry.Kind.COMPACTION) {
+      budget.subtractInput(
+          Math.max(entry.added().fileCount(), entry.removed().fileCount()),
+          Math.max(entry.added().byteCount(), entry.removed().byteCount()),
+          Math.max(entry.added().rowCount(), entry.removed().rowCount()));
+    }
+  }
+
+  @Override
+  public List<Integer> listStatisticsFieldIds(Snapshot head) {
+    return List.of();
+  }
+
+  @Override
+  public InputPartition[] planSnapshot(Context context, long version, List<DataFile> files) {
+    Instant timestamp = context.table().getSnapshotAt(version).getTimestamp();
+    return FeedTask.planTasks(ChangeFeed.planInserts(version, timestamp, files));
+  }
+
+  @Override
+  public InputPartition[] planCommits(Context context, long afterVersion, long throughVersion) {
+    return FeedTask.planTasks(ChangeFeed.planSplits(context.table(), afterVersion, throughVersion));
+  }
+
+  /** Only the head knows the partitioning and the imported names of every file. */
+  @Override
+  public PartitionReaderFactory createReaderFactory(Context context) {
+    return new FeedReaderFactory(
+        plannedVersion.withSnapshot(context.head()).getFiles(),
+        plannedVersion.getSchema(),
+        context.readSchema());
+  }
+}

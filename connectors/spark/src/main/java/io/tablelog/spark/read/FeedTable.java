@@ -1,0 +1,161 @@
+package io.tablelog.spark.read;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.tablelog.spark.session.Interrupts.callInterruptibly;
+import static java.util.Objects.requireNonNull;
+
+import io.tablelog.core.schema.Field;
+import io.tablelog.jobs.feed.ChangeFeed;
+import io.tablelog.spark.convert.SparkSchemas;
+import io.tablelog.spark.option.OptionSpec;
+import io.tablelog.spark.session.TableVersion;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.spark.sql.connector.catalog.CatalogV2Util;
+import org.apache.spark.sql.connector.catalog.Column;
+import org.apache.spark.sql.connector.catalog.SupportsRead;
+import org.apache.spark.sql.connector.catalog.TableCapability;
+import org.apache.spark.sql.connector.read.Batch;
+import org.apache.spark.sql.connector.read.InputPartition;
+import org.apache.spark.sql.connector.read.PartitionReaderFactory;
+import org.apache.spark.sql.connector.read.Scan;
+import org.apache.spark.sql.connector.read.ScanBuilder;
+import org.apache.spark.sql.connector.read.SupportsPushDownRequiredColumns;
+import org.apache.spark.sql.connector.read.streaming.MicroBatchStream;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import org.jspecify.annotations.Nullable;
+
+/** A table's change feed: a stream, or a range of commits that is fixed when it is resolved. */
+public final class FeedTable implements SupportsRead {
+  static final OptionSpec<Boolean> OPTION =
+      OptionSpec.ofBoolean("readChangeFeed").withAliases("readChangeData");
+
+  /** The option of a read that has not been replaced with a feed, as happens after ADD JAR. */
+  static final OptionSpec<String> DISABLED_OPTION =
+      OptionSpec.of(
+              OPTION.name(),
+              "false, because the change feed needs the connector's jar when the session starts",
+              OptionSpec.ofChoice(OPTION.name(), "false").parser())
+          .withAliases("readChangeData");
+
+  private final TableVersion version;
+  private final @Nullable FeedRange range;
+  private final StructType schema;
+
+  private FeedTable(TableVersion version, @Nullable FeedRange range) {
+    checkArgument(
+        !version.timeTravel(),
+        "The change feed cannot be combined with time travel; use ending-version or ending-timestamp");
+    this.version = version;
+    this.range = range;
+    List<Field> columns = ChangeFeed.listDataColumns(version.getSchema());
+    ChangeFeed.checkColumnNames(columns);
+    schema =
+        SparkSchemas.toSparkSchema(columns)
+            .add(ChangeFeed.CHANGE_TYPE_COLUMN, DataTypes.StringType, false)
+            .add(ChangeFeed.COMMIT_VERSION_COLUMN, DataTypes.LongType, false)
+            .add(ChangeFeed.COMMIT_TIMESTAMP_COLUMN, DataTypes.TimestampType, false);
+  }
+
+  /** Returns whether the {@code options} of a read select the feed instead of the table's rows. */
+  public static boolean isSelected(Map<String, String> options) {
+    return options.entrySet().stream()
+        .anyMatch(
+            entry ->
+                OPTION.matchesKey(entry.getKey()) && "true".equalsIgnoreCase(entry.getValue()));
+  }
+
+  public static FeedTable createForStream(TableVersion head) {
+    return new FeedTable(head, null);
+  }
+
+  public static FeedTable createForBatch(TableVersion head, CaseInsensitiveStringMap options) {
+    FeedRange range =
+        callInterruptibly(
+            () -> FeedRange.resolveOptions(head.table(), options.asCaseSensitiveMap()));
+    return new FeedTable(head.withSnapshot(range.end()), range);
+  }
+
+  @Override
+  public String name() {
+    return "changes of " + version.table().getName();
+  }
+
+  @Override
+  public Column[] columns() {
+    return CatalogV2Util.structTypeToV2Columns(schema);
+  }
+
+  @Override
+  public Set<TableCapability> capabilities() {
+    return Set.of(range == null ? TableCapability.MICRO_BATCH_READ : TableCapability.BATCH_READ);
+  }
+
+  @Override
+  public ScanBuilder newScanBuilder(CaseInsensitiveStringMap options) {
+    return new SupportsPushDownRequiredColumns() {
+      private StructType readSchema = schema;
+
+      /** Keeps the order and the nested members of the feed's columns. */
+      @Override
+      public void pruneColumns(StructType required) {
+        Set<String> names = Set.of(required.fieldNames());
+        readSchema =
+            new StructType(
+                Arrays.stream(schema.fields())
+                    .filter(field -> names.contains(field.name()))
+                    .toArray(StructField[]::new));
+      }
+
+      @Override
+      public Scan build() {
+        return new FeedScan(version, range, readSchema, options);
+      }
+    };
+  }
+
+  private record FeedScan(
+      TableVersion version,
+      @Nullable FeedRange range,
+      StructType readSchema,
+      CaseInsensitiveStringMap options)
+      implements Scan, Batch {
+    @Override
+    public String description() {
+      return "Tablelog change feed of " + version.table().getName();
+    }
+
+    @Override
+    public Batch toBatch() {
+      return this;
+    }
+
+    @Override
+    public InputPartition[] planInputPartitions() {
+      FeedRange commits = requireNonNull(range);
+      return callInterruptibly(
+          () ->
+              FeedTask.planTasks(
+                  ChangeFeed.planSplits(
+                      commits.table(), commits.afterVersion(), commits.end().getVersion())));
+    }
+
+    @Override
+    public PartitionReaderFactory createReaderFactory() {
+      return new FeedReaderFactory(version.getFiles(), version.getSchema(), readSchema);
+    }
+
+    @Override
+    public MicroBatchStream toMicroBatchStream(String checkpointLocation) {
+      return callInterruptibly(
+          () ->
+              new TableStream(
+                  version, StreamOptions.parseForFeed(options), new FeedContent(version)));
+    }
+  }
+}
