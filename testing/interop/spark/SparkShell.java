@@ -5,10 +5,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.streaming.Trigger;
 
 /**
  * Runs each line of stdin in a local Spark, and prints a line of JSON with its rows or its error.
- * System properties configure the catalogs.
+ * System properties configure the catalogs. The line {@code STREAM SOURCE CHECKPOINT TABLE} appends
+ * the new Parquet files of a directory, one in each epoch.
  */
 public final class SparkShell {
   private static final String ROW_AS_JSON =
@@ -23,6 +25,11 @@ public final class SparkShell {
           new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
       for (String sql = input.readLine(); sql != null; sql = input.readLine()) {
         try {
+          if (sql.startsWith("STREAM ")) {
+            runStream(spark, sql.split(" "));
+            System.out.println("{\"rows\": []}");
+            continue;
+          }
           System.out.println(
               "{\"rows\": %s}"
                   .formatted(
@@ -34,5 +41,19 @@ public final class SparkShell {
         }
       }
     }
+  }
+
+  private static void runStream(SparkSession spark, String[] words) throws Exception {
+    spark
+        .readStream()
+        .schema(spark.table(words[3]).schema())
+        .option("maxFilesPerTrigger", 1)
+        .parquet(words[1])
+        .writeStream()
+        .format("iceberg")
+        .option("checkpointLocation", words[2])
+        .trigger(Trigger.AvailableNow())
+        .toTable(words[3])
+        .awaitTermination();
   }
 }

@@ -10,6 +10,7 @@ import io.tablelog.core.engine.TableAccess;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.iceberg.IcebergCatalog;
+import io.tablelog.iceberg.write.IcebergAppender;
 import io.tablelog.maintenance.WorkerSupervisor;
 import io.tablelog.protocol.BatchRequest;
 import io.tablelog.protocol.ConnectionSecurity;
@@ -274,7 +275,11 @@ public final class TableServer implements AutoCloseable {
     closeSteps.push(
         PeriodicTask.startTask(scheduler, IcebergCatalog.UPDATE_INTERVAL, catalog::updateExports)
             ::close);
-    new IcebergEndpoint(catalog, 2, pool, gate, scheduler).addRoutes(http, IcebergEndpoint.PATH);
+    IcebergAppender appender = new IcebergAppender(pool, committer::sendRequest, scheduler);
+    closeSteps.addLast(appender::close);
+    IcebergEndpoint endpoint = new IcebergEndpoint(catalog, 2, pool, gate, scheduler);
+    endpoint.addRoutes(http, IcebergEndpoint.PATH);
+    endpoint.addAppendRoutes(http, appender);
     new IcebergEndpoint(catalog, 3, pool, gate, scheduler)
         .addRoutes(http, IcebergEndpoint.FORMAT_3_PATH);
   }

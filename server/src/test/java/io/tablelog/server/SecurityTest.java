@@ -128,6 +128,13 @@ class SecurityTest extends ServerFixture {
   }
 
   @Test
+  void requiresWriteRightForTheAppendCatalog() {
+    String path = "/iceberg-append/v1/namespaces/default/tables/" + TABLE;
+    assertThat(fetchAs(path, "Bearer dashboard-secret").statusCode()).isEqualTo(403);
+    assertThat(fetchAs(path, "Bearer stream-secret").statusCode()).isEqualTo(200);
+  }
+
+  @Test
   void letsOnlyAnAdministratorCommitAGroupForOtherPrincipals() {
     Table stream = openAs("stream").loadTable(TABLE);
     long leaseId = stream.openLease(Duration.ofHours(1)).getId();

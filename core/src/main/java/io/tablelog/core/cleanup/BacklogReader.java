@@ -14,6 +14,7 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Listings;
 import io.tablelog.core.state.ConsumedUploads;
 import io.tablelog.core.state.LeaseIds;
+import io.tablelog.core.state.StagedObject;
 import io.tablelog.core.state.TableState;
 import io.tablelog.storage.ObjectInfo;
 import java.time.Duration;
@@ -198,10 +199,16 @@ record BacklogReader(
                 fileCount.addAndGet(
                     page.stream()
                         .filter(object -> !object.lastModified().isAfter(cutoff))
-                        .flatMap(object -> Upload.parseKey(object.key()).stream())
-                        .filter(upload -> !ConsumedUploads.containsUpload(lease, upload.number()))
+                        .filter(object -> isUncommitted(object.key(), lease))
                         .count()))
         .thenApply(unused -> fileCount.get());
+  }
+
+  /** Cleanup deletes a staged object once it has committed. */
+  private static boolean isUncommitted(String key, Lease lease) {
+    return Upload.parseKey(key)
+        .map(upload -> !ConsumedUploads.containsUpload(lease, upload.number()))
+        .orElseGet(() -> StagedObject.parseKey(key).isPresent());
   }
 
   private static ErasureDelay describeDelay(ErasureDelay.Cause cause, Lease lease, String effect) {

@@ -248,6 +248,7 @@ public final class Cleaner {
         .thenCompose(unused -> Futures.repeatStep(() -> repeatVersionSweep(leaseWork, last)))
         .runAfterBoth(leaseSweep, () -> {})
         .thenCompose(unused -> new ExportSweep(context, snapshot).sweepExports())
+        .thenCompose(unused -> new StagingSweep(context, snapshot, policy.schedule()).sweepLeases())
         .thenCompose(
             unused ->
                 finishSweep(

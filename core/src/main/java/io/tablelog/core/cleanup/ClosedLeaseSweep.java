@@ -13,6 +13,7 @@ import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.state.ConsumedUploads;
+import io.tablelog.core.state.StagedObject;
 import io.tablelog.storage.ObjectInfo;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -119,9 +120,8 @@ final class ClosedLeaseSweep {
     for (ObjectInfo object : objects) {
       Upload upload = Upload.parseKey(object.key()).orElse(null);
       if (upload == null) {
-        continue;
-      }
-      if (!ConsumedUploads.containsUpload(listing.lease(), upload.number())) {
+        StagedObject.parseKey(object.key()).ifPresent(staged -> listing.unconsumed().add(object));
+      } else if (!ConsumedUploads.containsUpload(listing.lease(), upload.number())) {
         listing.unconsumed().add(object);
       } else if (object.key().startsWith(Upload.DATA_PREFIX)) {
         listing.consumedData().add(object);

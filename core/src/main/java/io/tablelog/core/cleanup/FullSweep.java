@@ -7,6 +7,7 @@ import io.tablelog.core.file.Upload;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.state.LeaseIds;
+import io.tablelog.core.state.StagedObject;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StoredObject;
@@ -118,7 +119,11 @@ final class FullSweep {
       List<Long> leaseIds, RetainedFiles retained, SweepProgress start) {
     SweepProgress.Recorder recorder = new SweepProgress.Recorder(context, start, leaseIds);
     Predicate<String> isGarbage =
-        key -> snapshot.isUnderClosedLease(key) && !retained.mayContain(key);
+        key ->
+            (snapshot.isUnderClosedLease(key) && !retained.mayContain(key))
+                || StagedObject.parseKey(key)
+                    .filter(staged -> snapshot.isClosed(staged.leaseId()))
+                    .isPresent();
     return Futures.mapConcurrently(
             leaseIds,
             CleanupContext.CONCURRENCY,

@@ -3,6 +3,7 @@ package io.tablelog.core.cleanup;
 import com.google.common.collect.Lists;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.state.StagedObject;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import java.util.ArrayList;
@@ -51,7 +52,10 @@ final class ObjectDeleter {
   CompletableFuture<Void> deleteOrphans(List<ObjectInfo> objects) {
     Map<String, Long> byteCountsByKey = new LinkedHashMap<>();
     objects.stream()
-        .filter(object -> GENERATED_KEY.matcher(object.key()).matches())
+        .filter(
+            object ->
+                GENERATED_KEY.matcher(object.key()).matches()
+                    || StagedObject.parseKey(object.key()).isPresent())
         .forEach(object -> byteCountsByKey.put(object.key(), object.byteCount()));
     return deleteObjects(Kind.ORPHAN, byteCountsByKey);
   }

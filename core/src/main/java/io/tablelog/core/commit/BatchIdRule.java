@@ -4,6 +4,7 @@ import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.TableHeaderOrBuilder;
 import io.tablelog.core.schema.TableProperties;
+import io.tablelog.core.state.StagedObject;
 
 /** Enforces the table property {@link TableProperties#REQUIRE_BATCH_ID}. */
 public final class BatchIdRule {
@@ -31,7 +32,8 @@ public final class BatchIdRule {
   }
 
   static void checkWriterId(String writerId, TableHeaderOrBuilder header) {
-    if (writerId.startsWith(GENERATED_PREFIX)) {
+    // The id of a staged object accompanies the client's own, which the Iceberg catalog requires.
+    if (writerId.startsWith(GENERATED_PREFIX) && !writerId.startsWith(StagedObject.WRITER_PREFIX)) {
       TableProperties.checkBatchIdOptional(header.getDefinition());
     }
   }

@@ -66,8 +66,14 @@ public final class Partition implements Comparable<Partition>, Serializable {
    */
   public static Partition computePartition(
       TableDefinition definition, Function<Field, @Nullable Value> row) {
+    return computePartition(definition, definition.getPartitionSpec(), row);
+  }
+
+  /** Like the other form, for any specification of {@code definition}. */
+  public static Partition computePartition(
+      TableDefinition definition, PartitionSpec spec, Function<Field, @Nullable Value> row) {
     Partition partition = EMPTY;
-    for (PartitionField field : definition.getPartitionSpec().fields()) {
+    for (PartitionField field : spec.fields()) {
       Value value = row.apply(definition.getSchema().getField(field.sourceId()));
       if (value != null) {
         value = field.applyTransform(value);

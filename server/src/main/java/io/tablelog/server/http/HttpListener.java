@@ -33,6 +33,9 @@ import org.slf4j.LoggerFactory;
 
 /** The HTTP or HTTPS port. No thread waits for a client, so slow clients cost only memory. */
 public final class HttpListener {
+  /** The path of the write-only Iceberg catalog. No POST under it is answered with status 503. */
+  public static final String APPEND_CATALOG_PATH = "/iceberg-append";
+
   static final int MAX_BODY_BYTE_COUNT = 1 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(HttpListener.class);

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.IteratingNestedCallback;
@@ -12,6 +13,13 @@ import org.eclipse.jetty.util.IteratingNestedCallback;
 final class ResponseWriter extends IteratingNestedCallback {
   /** Also bounds the direct buffer into which the JDK copies each write. */
   private static final int CHUNK_BYTE_COUNT = 64 << 10;
+
+  /** Replaces status 503, after which older Iceberg clients delete the files of their commit. */
+  private static final HttpResponse UNKNOWN_OUTCOME =
+      HttpResponse.ofError(
+          500,
+          "CommitStateUnknownException",
+          "The server is overloaded or unavailable; repeat the append");
 
   private final byte[] body;
   private final Response response;
@@ -27,7 +35,11 @@ final class ResponseWriter extends IteratingNestedCallback {
   }
 
   static void writeResponse(
-      HttpResponse result, Response response, Runnable progressListener, Callback completion) {
+      HttpResponse original, Response response, Runnable progressListener, Callback completion) {
+    HttpResponse result =
+        original.status() == HttpStatus.SERVICE_UNAVAILABLE_503 && isAppend(response.getRequest())
+            ? UNKNOWN_OUTCOME
+            : original;
     response.setStatus(result.status());
     HttpFields.Mutable headers = response.getHeaders();
     headers.put(HttpHeader.CONTENT_TYPE, result.contentType());
@@ -42,6 +54,11 @@ final class ResponseWriter extends IteratingNestedCallback {
       headers.put(HttpHeader.RETRY_AFTER, "1");
     }
     new ResponseWriter(result.body(), response, progressListener, completion).iterate();
+  }
+
+  private static boolean isAppend(Request request) {
+    return request.getMethod().equals("POST")
+        && request.getHttpURI().getPath().startsWith(HttpListener.APPEND_CATALOG_PATH + "/");
   }
 
   @Override

@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.ImmutableTable;
+import com.google.common.collect.Table;
 import com.google.common.primitives.Longs;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.runtime.Futures;
@@ -18,6 +20,7 @@ import io.tablelog.iceberg.export.ReaderRules;
 import io.tablelog.iceberg.metadata.CatalogNames;
 import io.tablelog.iceberg.plan.ScanPlanner;
 import io.tablelog.iceberg.plan.UnsupportedPlanException;
+import io.tablelog.iceberg.write.IcebergAppender;
 import io.tablelog.server.http.HttpEndpoint;
 import io.tablelog.server.http.HttpListener;
 import io.tablelog.server.http.HttpRequest;
@@ -135,12 +138,48 @@ public final class IcebergEndpoint {
 
   /** Serves the catalog under {@code path} on {@code listener}. */
   public void addRoutes(HttpListener listener, String path) {
+    addRoutes(listener, path, createRoutes());
+  }
+
+  private void addRoutes(
+      HttpListener listener, String path, Table<String, String, HttpEndpoint> routes) {
+    ImmutableTable.copyOf(routes)
+        .columnMap()
+        .forEach(
+            (template, methods) ->
+                listener.addEndpoint(path + template, request -> serveRequest(request, methods)));
+    listener.addDefaultEndpoint(path, request -> serveRequest(request, Map.of()));
+  }
+
+  /** Serves the write-only catalog under {@link HttpListener#APPEND_CATALOG_PATH}. */
+  public void addAppendRoutes(HttpListener listener, IcebergAppender appender) {
+    String table = "/v1/namespaces/{namespace}/tables/{table}";
+    IcebergAppends appends = new IcebergAppends(appender, gate, pool.getStore().getLocation(""));
+    Table<String, String, HttpEndpoint> routes = HashBasedTable.create(createRoutes());
+    routes.put("GET", table, appends::loadTable);
+    routes.put("POST", table, appends::loadTable);
+    for (String suffix : List.of("/plan", "/tasks", "/export")) {
+      routes.put("POST", table + suffix, IcebergAppends::refuseRead);
+    }
+    Map<String, HttpEndpoint> tableMethods = Map.copyOf(routes.column(table));
+    routes.column(table).clear();
+    addRoutes(listener, HttpListener.APPEND_CATALOG_PATH, routes);
+    HttpEndpoint serveByName = request -> serveRequest(request, tableMethods);
+    listener.addEndpoint(
+        HttpListener.APPEND_CATALOG_PATH + table,
+        request ->
+            request.method().equals("POST")
+                ? appends.commitAppend(request, serveByName)
+                : serveByName.handleRequest(request));
+  }
+
+  private Table<String, String, HttpEndpoint> createRoutes() {
     String namespace = "/v1/namespaces/{namespace}";
     String table = namespace + "/tables/{table}";
     String view = namespace + "/views/{view}";
     IcebergViews views = new IcebergViews(names);
     HttpEndpoint acknowledgeRequest = request -> completedFuture(IcebergNames.NO_CONTENT);
-    ImmutableTable.<String, String, HttpEndpoint>builder()
+    return ImmutableTable.<String, String, HttpEndpoint>builder()
         .put("GET", "/v1/config", IcebergEndpoint::getConfiguration)
         .put("HEAD", "/v1/config", IcebergEndpoint::getConfiguration)
         .put(
@@ -177,12 +216,7 @@ public final class IcebergEndpoint {
         .put("POST", view, views::replaceView)
         .put("DELETE", view, views::dropView)
         .put("POST", "/v1/views/rename", views::renameView)
-        .buildOrThrow()
-        .columnMap()
-        .forEach(
-            (template, methods) ->
-                listener.addEndpoint(path + template, request -> serveRequest(request, methods)));
-    listener.addDefaultEndpoint(path, request -> serveRequest(request, Map.of()));
+        .buildOrThrow();
   }
 
   private CompletableFuture<HttpResponse> serveRequest(
@@ -263,7 +297,7 @@ public final class IcebergEndpoint {
     return Strings.nullToEmpty(request.queryParameters().getValue(name));
   }
 
-  private static TableReference getReference(HttpRequest request) {
+  static TableReference getReference(HttpRequest request) {
     return TableReference.parseName(request.pathParameters().getOrDefault("table", ""));
   }
 
@@ -346,7 +380,7 @@ public final class IcebergEndpoint {
         Set.of("GET", "HEAD").contains(request.method()) ? NOT_FOUND : WriteRefusals.READ_ONLY);
   }
 
-  private static HttpResponse wrapJson(byte[] json) {
+  static HttpResponse wrapJson(byte[] json) {
     return new HttpResponse(200, "application/json", json);
   }
 }

@@ -18,8 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Commits this server's own control records through the table's committer. A busy committer writes
- * log objects back to back, so another server that races with it can lose for minutes. Thread-safe.
+ * Commits this server's own records through the table's committer. A busy committer writes log
+ * objects back to back, so another server that races with it can lose for minutes. Thread-safe.
  */
 public final class RecordCommitter implements ExportCommitter {
   private static final Logger LOG = LoggerFactory.getLogger(RecordCommitter.class);
@@ -59,7 +59,8 @@ public final class RecordCommitter implements ExportCommitter {
     return sendRequest(CommitRequest.newBuilder().setTable(table).setRecord(record).build());
   }
 
-  private CompletableFuture<CommitResponse> sendRequest(CommitRequest request) {
+  /** Commits {@code request}, which may be sent twice if the committer does not answer. */
+  public CompletableFuture<CommitResponse> sendRequest(CommitRequest request) {
     return pool.submitCommit(request.toBuilder().setAcceptsRedirect(true).build())
         .thenCompose(
             response ->

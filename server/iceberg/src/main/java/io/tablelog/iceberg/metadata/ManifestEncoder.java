@@ -1,5 +1,7 @@
 package io.tablelog.iceberg.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.ExportManifest;
 import io.tablelog.core.state.ExportKeys;
@@ -93,7 +95,8 @@ public record ManifestEncoder(IcebergLayout layout, long version, ExportFiles ou
         .setKey(key)
         .setFileCount(files.size())
         .setExcludesNullPartitions(
-            entry.partitions().stream().noneMatch(PartitionFieldSummary::containsNull))
+            requireNonNull(entry.partitions()).stream()
+                .noneMatch(PartitionFieldSummary::containsNull))
         .setListEntry(ManifestLists.encodeEntry(entry));
   }
 }

@@ -18,6 +18,7 @@ import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes manifest lists. A busy table needs several a second, each with thousands of entries. So
@@ -44,6 +45,7 @@ final class ManifestLists {
    * Describes a manifest that was written for {@code version}, and whose files all have the status
    * EXISTING.
    *
+   * @param partitions null if no filter may skip the manifest
    * @param hasRowIds whether all of its files state their first row ids, so that none inherits one
    */
   record ListEntry(
@@ -55,7 +57,7 @@ final class ManifestLists {
       long minSequenceNumber,
       int fileCount,
       long rowCount,
-      List<ManifestFile.PartitionFieldSummary> partitions,
+      @Nullable List<ManifestFile.PartitionFieldSummary> partitions,
       boolean hasRowIds) {}
 
   private ManifestLists() {}
@@ -75,8 +77,10 @@ final class ManifestLists {
     record.put("added_rows_count", 0L);
     record.put("existing_rows_count", entry.rowCount());
     record.put("deleted_rows_count", 0L);
-    record.put(
-        "partitions", entry.partitions().stream().map(ManifestLists::convertSummary).toList());
+    if (entry.partitions() != null) {
+      record.put(
+          "partitions", entry.partitions().stream().map(ManifestLists::convertSummary).toList());
+    }
     record.put("first_row_id", entry.hasRowIds() ? 0L : null);
     ByteString.Output output = ByteString.newOutput();
     try {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tablelog.core.format.ExportSnapshot;
 import io.tablelog.core.format.TableHeader;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -50,18 +51,54 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
 
   /** Writes the metadata file of a table that refuses writes. */
   public LoadResponse writeReadOnlyTable(ExportFiles output) {
-    return writeTable(describeTable(deriveUuid(""), EMPTY_PREFIX, UNWRITABLE_LOCATIONS), output);
+    return writeTable(
+        describeTable(
+            layout, header, deriveUuid(layout, header, ""), EMPTY_PREFIX, UNWRITABLE_LOCATIONS),
+        output);
   }
 
   /** Writes the metadata file of a table whose new files would lie under {@code keyPrefix}. */
   public LoadResponse writeWritableTable(String keyPrefix, ExportFiles output) {
-    return writeTable(describeTable(deriveUuid(keyPrefix), keyPrefix, Map.of()), output);
+    return writeTable(
+        describeTable(layout, header, deriveUuid(layout, header, keyPrefix), keyPrefix, Map.of()),
+        output);
+  }
+
+  /** Encodes a response with the {@link WriteOnlyView}, and a request's own snapshots. */
+  public static byte[] encodeWriteOnlyTable(
+      IcebergLayout layout, TableHeader header, String directory, List<JsonNode> appended) {
+    ObjectNode metadata =
+        describeTable(
+            layout,
+            header,
+            deriveUuid(layout, header, ""),
+            directory,
+            Map.of(
+                TableProperties.MANIFEST_MERGE_ENABLED,
+                "false",
+                // Keeps partition values out of keys, and spreads the keys over S3's partitions.
+                TableProperties.OBJECT_STORE_ENABLED,
+                "true",
+                TableProperties.WRITE_OBJECT_STORE_PARTITIONED_PATHS,
+                "false",
+                TableProperties.PARQUET_COMPRESSION,
+                "zstd"));
+    addSpecs(layout, metadata);
+    WriteOnlyView.addSnapshots(metadata, layout, appended);
+    // No object has this location. A client adopts a response only if the location has changed.
+    String location =
+        layout.getLocation(
+            "%s/%d-%x.metadata.json"
+                .formatted(directory, header.getDefinitionVersion(), appended.hashCode()));
+    ObjectNode response = metadata.objectNode().put("metadata-location", location);
+    response.set("metadata", metadata);
+    return response.toString().getBytes(UTF_8);
   }
 
   private LoadResponse writeTable(ObjectNode metadata, ExportFiles output) {
     addSnapshots(metadata);
     addSnapshotLog(metadata);
-    addSpecs(metadata);
+    addSpecs(layout, metadata);
     addUnpartitionedSpec(metadata);
     String key = output.startWrite(".metadata.json", metadata.toString().getBytes(UTF_8));
     if (header.getImportLocationsCount() > 0) {
@@ -76,7 +113,7 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
   }
 
   /** Clients take a table with another UUID for a replacement, so this derivation is fixed. */
-  private UUID deriveUuid(String keyPrefix) {
+  private static UUID deriveUuid(IcebergLayout layout, TableHeader header, String keyPrefix) {
     long incarnation =
         header.getOriginalIncarnation() == 0
             ? header.getIncarnation()
@@ -85,7 +122,12 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
         (layout.getLocation(keyPrefix) + "#" + incarnation).getBytes(UTF_8));
   }
 
-  private ObjectNode describeTable(UUID uuid, String keyPrefix, Map<String, String> properties) {
+  private static ObjectNode describeTable(
+      IcebergLayout layout,
+      TableHeader header,
+      UUID uuid,
+      String keyPrefix,
+      Map<String, String> properties) {
     return parseObject(
         TableMetadataParser.toJson(
             TableMetadata.buildFromEmpty(layout.getFormat())
@@ -121,7 +163,7 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
   }
 
   /** Iceberg's builder would assign other ids. */
-  private void addSpecs(ObjectNode metadata) {
+  private static void addSpecs(IcebergLayout layout, ObjectNode metadata) {
     ArrayNode specs = metadata.putArray("partition-specs");
     layout.getSpecs().forEach(spec -> specs.add(parseObject(PartitionSpecParser.toJson(spec))));
     metadata.put("default-spec-id", layout.getCurrentSpec().specId());

@@ -1,0 +1,150 @@
+package io.tablelog.iceberg.write;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tablelog.core.format.Lease;
+import io.tablelog.core.state.StagedObject;
+import io.tablelog.core.state.TableState;
+import io.tablelog.iceberg.metadata.WriteOnlyView;
+import io.tablelog.parquet.store.Transfers;
+import io.tablelog.storage.ObjectKeys;
+import io.tablelog.storage.ObjectNotFoundException;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StorageException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.iceberg.ManifestContent;
+
+/**
+ * The staged objects of {@code principal} as of {@code head}. Nothing outside its leases is read.
+ * The reads block, and each refusal is an {@link IllegalArgumentException}.
+ */
+record StagingArea(ObjectStore store, TableState head, String principal) {
+  static final int MAX_FILE_COUNT = 2000;
+
+  private static final int MAX_MANIFEST_BYTE_COUNT = 16 << 20;
+
+  /** The store hedges a read later the more bytes it asks for. */
+  private static final int FIRST_READ_BYTE_COUNT = 128 << 10;
+
+  private static final int STATUS_DELETED = 2;
+
+  /** Returns the object at {@code location}, in the table whose root is {@code store}. */
+  static StagedObject parseLocation(ObjectStore store, String location) {
+    String root = store.getLocation("");
+    Optional<StagedObject> object =
+        location.startsWith(root)
+            ? StagedObject.parseKey(location.substring(root.length()))
+            : Optional.empty();
+    checkArgument(object.isPresent(), "%s is outside the table's location", location);
+    try {
+      ObjectKeys.validateKey(object.get().key());
+    } catch (StorageException invalid) {
+      throw new IllegalArgumentException(location + " is not a normalized location", invalid);
+    }
+    return object.get();
+  }
+
+  /** Throws unless {@code object} lies under an open lease of the principal. */
+  void checkLease(StagedObject object) {
+    Lease lease = head.getLeases().get(object.leaseId());
+    checkArgument(
+        lease != null && object.incarnation() == head.getHeader().getIncarnation(),
+        "leaseId=%s of %s is not open; load the table again, and write new files",
+        object.leaseId(),
+        store.getLocation(object.key()));
+    checkArgument(
+        StagingLeases.belongsTo(lease, principal),
+        "%s is outside the table's location for this principal",
+        store.getLocation(object.key()));
+  }
+
+  /** Returns the manifests that a snapshot adds to the write-only view. */
+  List<StagedObject> listManifests(StagedObject manifestList) {
+    List<GenericRecord> manifests = readRecords(manifestList);
+    String viewManifest = store.getLocation(WriteOnlyView.MANIFEST_KEY);
+    checkArgument(
+        manifests.removeIf(manifest -> getText(manifest, "manifest_path").equals(viewManifest)),
+        "This catalog accepts only appends, but the snapshot removes the table's files");
+    checkArgument(
+        manifests.stream()
+            .allMatch(manifest -> getField(manifest, "content").equals(ManifestContent.DATA.id())),
+        "This catalog accepts only appends, but the snapshot has delete files");
+    return manifests.stream()
+        .map(manifest -> parseLocation(store, getText(manifest, "manifest_path")))
+        .distinct()
+        .toList();
+  }
+
+  List<StagedObject> listDataFiles(StagedObject manifest) {
+    List<StagedObject> files = new ArrayList<>();
+    for (GenericRecord entry : readRecords(manifest)) {
+      checkArgument(
+          !getField(entry, "status").equals(STATUS_DELETED),
+          "This catalog accepts only appends, but a manifest entry has the status DELETED");
+      files.add(parseLocation(store, getText(getField(entry, "data_file"), "file_path")));
+    }
+    return files;
+  }
+
+  static void checkFileCount(int fileCount) {
+    checkArgument(
+        fileCount <= MAX_FILE_COUNT, "An append may have at most %s files", MAX_FILE_COUNT);
+  }
+
+  private List<GenericRecord> readRecords(StagedObject object) {
+    byte[] bytes = readBytes(object);
+    List<GenericRecord> records = new ArrayList<>();
+    try (var stream =
+        new DataFileStream<GenericRecord>(
+            new ByteArrayInputStream(bytes), new GenericDatumReader<>())) {
+      while (records.size() <= MAX_FILE_COUNT + 1 && stream.hasNext()) {
+        records.add(stream.next());
+      }
+    } catch (IOException | RuntimeException failure) {
+      throw new IllegalArgumentException(
+          store.getLocation(object.key()) + " is not a valid manifest or manifest list", failure);
+    }
+    // A manifest list also has the view's manifest.
+    checkFileCount(records.size() - 1);
+    return records;
+  }
+
+  private byte[] readBytes(StagedObject object) {
+    checkLease(object);
+    String location = store.getLocation(object.key());
+    try {
+      byte[] bytes = Transfers.awaitResult(store.getRange(object.key(), 0, FIRST_READ_BYTE_COUNT));
+      if (bytes.length == FIRST_READ_BYTE_COUNT) {
+        bytes = Transfers.awaitResult(store.getRange(object.key(), 0, MAX_MANIFEST_BYTE_COUNT + 1));
+      }
+      checkArgument(
+          bytes.length <= MAX_MANIFEST_BYTE_COUNT,
+          "%s exceeds %s bytes",
+          location,
+          MAX_MANIFEST_BYTE_COUNT);
+      return bytes;
+    } catch (ObjectNotFoundException missing) {
+      throw new MissingObjectException(object.key(), location);
+    }
+  }
+
+  private static String getText(Object value, String name) {
+    return getField(value, name).toString();
+  }
+
+  private static Object getField(Object value, String name) {
+    if (value instanceof GenericRecord record
+        && record.hasField(name)
+        && record.get(name) != null) {
+      return record.get(name);
+    }
+    throw new IllegalArgumentException("A manifest or manifest list lacks the field " + name);
+  }
+}

@@ -1,0 +1,75 @@
+package io.tablelog.server.iceberg;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.Right;
+import io.tablelog.core.service.ServiceException;
+import io.tablelog.iceberg.TableReference;
+import io.tablelog.iceberg.plan.RequestBodies;
+import io.tablelog.iceberg.write.AppendRequest;
+import io.tablelog.iceberg.write.IcebergAppender;
+import io.tablelog.server.http.HttpEndpoint;
+import io.tablelog.server.http.HttpRequest;
+import io.tablelog.server.http.HttpResponse;
+import io.tablelog.server.request.RequestGate;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The endpoints in which the write-only catalog differs from the others. */
+record IcebergAppends(IcebergAppender appender, RequestGate gate, String warehouseLocation) {
+  private static final Logger LOG = LoggerFactory.getLogger(IcebergAppends.class);
+
+  CompletableFuture<HttpResponse> loadTable(HttpRequest request) {
+    TableReference reference = IcebergEndpoint.getReference(request);
+    checkArgument(
+        reference.selector().isEmpty(), "This catalog is write-only, and has no versions");
+    gate.checkAdmission(request.caller(), reference.table(), Right.WRITE);
+    return appender
+        .loadTable(reference.table(), request.caller().principal())
+        .thenApply(IcebergEndpoint::wrapJson);
+  }
+
+  /**
+   * Finds the table by the location of the snapshot, because its name may have changed since an
+   * earlier copy of the request landed.
+   *
+   * @param loadByName answers a request that adds no snapshot
+   */
+  CompletableFuture<HttpResponse> commitAppend(HttpRequest request, HttpEndpoint loadByName) {
+    AppendRequest append = AppendRequest.parseRequest(RequestBodies.parseObject(request.body()));
+    if (append.snapshots().isEmpty()) {
+      return loadByName.handleRequest(request);
+    }
+    String directory = append.getTableDirectory(warehouseLocation);
+    return gate.authorizeCaller(request.caller(), directory, Right.WRITE)
+        .thenCompose(
+            authorization ->
+                appender
+                    .commitAppend(directory, authorization, append)
+                    .thenApply(IcebergEndpoint::wrapJson)
+                    .exceptionallyCompose(IcebergAppends::reportUnknownOutcome));
+  }
+
+  static CompletableFuture<HttpResponse> refuseRead(HttpRequest request) {
+    return CompletableFuture.failedFuture(
+        new IllegalArgumentException(
+            "This catalog is write-only; read through " + IcebergEndpoint.PATH));
+  }
+
+  private static CompletableFuture<HttpResponse> reportUnknownOutcome(Throwable wrapped) {
+    Throwable failure = Futures.unwrapFailure(wrapped);
+    if (failure instanceof IllegalArgumentException) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    LOG.warn("The outcome of an Iceberg client's append is unknown", failure);
+    return CompletableFuture.completedFuture(
+        HttpResponse.ofError(
+            500,
+            "CommitStateUnknownException",
+            failure instanceof IllegalStateException || failure instanceof ServiceException
+                ? String.valueOf(failure.getMessage())
+                : "The request failed; see the server's log"));
+  }
+}
