@@ -27,6 +27,7 @@ import io.tablelog.cli.rows.MergeCommand;
 import io.tablelog.cli.rows.OverwriteCommand;
 import io.tablelog.cli.rows.PurgeCommand;
 import io.tablelog.cli.rows.QueryCommand;
+import io.tablelog.cli.rows.RevertCommand;
 import io.tablelog.cli.rows.UpdateCommand;
 import io.tablelog.cli.rows.UpsertCommand;
 import io.tablelog.cli.server.SequencerCommand;
@@ -125,6 +126,7 @@ public final class Main implements Invocation {
           LeasesCommand.class,
           AlterCommand.class,
           RestoreCommand.class,
+          RevertCommand.class,
           RenameCommand.class,
           DropCommand.class,
           UndropCommand.class,

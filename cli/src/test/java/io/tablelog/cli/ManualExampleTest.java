@@ -67,6 +67,17 @@ class ManualExampleTest {
   }
 
   @Test
+  void runsShellExampleOfRevertGuide(@TempDir Path directory) throws Exception {
+    assertThat(
+            runScript(
+                "export TABLELOG_WAREHOUSE=$PWD/warehouse\n"
+                    + Examples.readScript("docs/revert.md"),
+                directory))
+        .contains("reverted version 3 (writer tagger, batch 7)")
+        .containsPattern("1\\W+new\\W+2\\W+new\\W+3\\W+later");
+  }
+
+  @Test
   void runsShellExamplesOfPartitioningGuide(@TempDir Path directory) throws Exception {
     assertThat(
             runScript(

@@ -34,6 +34,8 @@ import io.tablelog.jobs.importing.ImportMode;
 import io.tablelog.jobs.importing.ImportSource;
 import io.tablelog.jobs.importing.ResumingInspector;
 import io.tablelog.jobs.importing.SourceInspector;
+import io.tablelog.jobs.revert.RevertJob;
+import io.tablelog.jobs.revert.RevertResult;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.parquet.store.FileStores;
 import java.nio.file.Path;
@@ -167,6 +169,27 @@ public final class DataEngine implements AutoCloseable {
     return SourceInputs.trackCommits(
         source,
         new RowChanges(database, table, policy).createOverwrite(source, condition, dialect));
+  }
+
+  /** Like the other form, but refuses a version that has several batches. */
+  public RevertResult revertVersion(Table table, long version) {
+    return revertVersion(table, version, /* includesAllBatches= */ false);
+  }
+
+  /**
+   * Commits the inverse of the row changes of {@code version}, exactly once, and keeps those of all
+   * other commits.
+   *
+   * @param includesAllBatches confirms the revert of a version in which several batches, possibly
+   *     of different writers, were committed together
+   * @throws io.tablelog.client.CommitConflictException if a later commit is a restore, or has
+   *     changed or deleted a row that {@code version} wrote
+   * @throws IllegalArgumentException if this kind of commit cannot be reverted
+   * @throws VersionUnavailableException if its changes have expired
+   */
+  public RevertResult revertVersion(Table table, long version, boolean includesAllBatches) {
+    return RevertJob.revertVersion(
+        table, database.getFileStores(), database.getWriterOptions(), version, includesAllBatches);
   }
 
   /** Adds the Hive-partitioned Parquet files below a directory or an S3 prefix, in place. */

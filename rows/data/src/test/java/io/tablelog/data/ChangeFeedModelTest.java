@@ -1,9 +1,13 @@
 package io.tablelog.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.tablelog.client.BatchId;
+import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
@@ -12,18 +16,20 @@ import io.tablelog.jobs.Job;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.feed.ChangeType;
 import io.tablelog.jobs.feed.ChangedRow;
+import io.tablelog.jobs.revert.RevertResult;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares the feed with a model that knows nothing of files, vectors or row ids. */
+/** Compares the feed, and reverts, with a model that knows nothing of files, vectors or row ids. */
 @Tag("slow")
 final class ChangeFeedModelTest extends WarehouseTest {
   private static final List<String> COLUMNS = List.of("id", "part", "amount", "item", "scores");
@@ -52,6 +58,8 @@ final class ChangeFeedModelTest extends WarehouseTest {
   private Table table;
   private int step;
   private int nextId;
+  private long lastRestoreVersion;
+  private final Map<Long, Long> revertsByVersion = new HashMap<>();
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
@@ -69,6 +77,7 @@ final class ChangeFeedModelTest extends WarehouseTest {
     }
     assertThat(readEvents(0, rowsByVersion.lastKey()))
         .containsExactlyInAnyOrderElementsOf(allEvents);
+    assertThat(revertsByVersion).isNotEmpty();
     assertThat(allEvents).extracting(Event::type).contains(ChangeType.values());
   }
 
@@ -79,7 +88,7 @@ final class ChangeFeedModelTest extends WarehouseTest {
             .boxed()
             .toList();
     String range = "id BETWEEN " + firstId + " AND " + Iterables.getLast(ids);
-    switch (random.nextInt(13)) {
+    switch (random.nextInt(17)) {
       case 0, 1 -> commitJob(engine.appendRows(table, putRows(allocateIds(20))));
       case 2, 3 -> commitJob(engine.mergeRows(table, putRows(ids), List.of("id")));
       case 4 -> {
@@ -97,7 +106,9 @@ final class ChangeFeedModelTest extends WarehouseTest {
         commitJob(engine.overwriteRows(table, putRows(ids.subList(0, ids.size() / 2 + 1)), range));
       }
       case 7 -> {
-        table.alterTable(SchemaChange.setPrimaryKey(List.of("id")));
+        table.alterTable(
+            SchemaChange.setProperty("deletion-vectors", "true"),
+            SchemaChange.setPrimaryKey(List.of("id")));
         commitJob(engine.upsertRows(table, putRows(ids)));
         table.alterTable(SchemaChange.dropPrimaryKey());
       }
@@ -108,7 +119,7 @@ final class ChangeFeedModelTest extends WarehouseTest {
                 random.nextInt(Math.min(8, rowsByVersion.size())));
         rows.clear();
         rows.putAll(rowsByVersion.get(version));
-        table.restoreVersion(version);
+        lastRestoreVersion = table.restoreVersion(version).version();
       }
       case 9 -> {
         if (step < FIRST_REPARTITIONING_STEP) {
@@ -119,11 +130,45 @@ final class ChangeFeedModelTest extends WarehouseTest {
       }
       case 10 ->
           engine.createCompactor(table, CompactionOptions.DEFAULT.withRewriteAll(true)).runPass();
+      case 13, 14, 15, 16 -> revertRandomCommit();
       case 11 ->
           table.alterTable(
-              SchemaChange.setProperty("deletion-vectors", String.valueOf(random.nextBoolean())));
+              SchemaChange.setProperty("deletion-vectors", String.valueOf(random.nextInt(4) == 0)));
       default -> table.alterTable(SchemaChange.addColumn("added" + step, PrimitiveType.INT));
     }
+  }
+
+  private void revertRandomCommit() {
+    List<Long> versions = allEvents.stream().map(Event::version).distinct().toList();
+    if (versions.isEmpty()) {
+      return;
+    }
+    long version = Lists.reverse(versions).get(random.nextInt(Math.min(4, versions.size())));
+    if (revertsByVersion.containsKey(version)) {
+      assertThat(engine.revertVersion(table, version))
+          .extracting(RevertResult::version, RevertResult::duplicate)
+          .containsExactly(revertsByVersion.get(version), true);
+      return;
+    }
+    Set<Row> before = Set.copyOf(rowsByVersion.lowerEntry(version).getValue().values());
+    Set<Row> after = Set.copyOf(rowsByVersion.ceilingEntry(version).getValue().values());
+    Set<Row> added = Sets.difference(after, before);
+    if (lastRestoreVersion > version || !rows.values().containsAll(added)) {
+      assertThatThrownBy(() -> engine.revertVersion(table, version))
+          .isInstanceOf(CommitConflictException.class);
+      return;
+    }
+    Map<Integer, Row> expected = new HashMap<>(rows);
+    expected.values().removeAll(added);
+    for (Row row : Sets.difference(before, after)) {
+      // The model cannot hold a deleted row beside a later one with its id.
+      if (expected.put(row.id, row) != null) {
+        return;
+      }
+    }
+    rows.clear();
+    rows.putAll(expected);
+    revertsByVersion.put(version, engine.revertVersion(table, version).version());
   }
 
   private Row updateRow(Row row) {
@@ -181,6 +226,8 @@ final class ChangeFeedModelTest extends WarehouseTest {
         .forEach(row -> expected.add(new Event(version, ChangeType.DELETE, row.listValues())));
     assertThat(actual).as("step %s", step).containsExactlyInAnyOrderElementsOf(expected);
     assertThat(actual).map(event -> event.type.isAddition()).isSorted();
+    assertThat(queryRows("SELECT id, part, amount, item, scores FROM t"))
+        .containsExactlyInAnyOrderElementsOf(rows.values().stream().map(Row::listValues).toList());
     allEvents.addAll(expected);
     rowsByVersion.put(headVersion, Map.copyOf(rows));
   }

@@ -1,0 +1,269 @@
+package io.tablelog.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import com.google.common.reflect.Reflection;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.HistoryEntry;
+import io.tablelog.client.Table;
+import io.tablelog.client.Transaction;
+import io.tablelog.client.VersionUnavailableException;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.jobs.revert.RevertResult;
+import io.tablelog.sequencer.ChangeBatch;
+import io.tablelog.sequencer.KeyedTable;
+import io.tablelog.storage.LocalObjectStore;
+import io.tablelog.storage.ObjectStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** {@link ChangeFeedModelTest} has the sequential histories. */
+@Tag("slow")
+final class RevertTest extends WarehouseTest {
+  private Table table;
+
+  /** Version 2 has the rows 1 to 3. */
+  @BeforeEach
+  void createRows() {
+    table = createTable("id int, n int");
+    appendRows(table, createRow(1, 0), createRow(2, 0), createRow(3, 0));
+  }
+
+  @Test
+  void keepsTheRevertedBatchADuplicate() {
+    BatchId batch = BatchId.of("loader", 7);
+    engine.appendRows(table, createSource(createRow(4, 0))).commitBatch(batch);
+    assertThat(engine.revertVersion(table, 3))
+        .isEqualTo(new RevertResult(4, false, false, List.of(batch)));
+    assertThat(
+            engine.appendRows(table, createSource(createRow(4, 0))).commitBatch(batch).duplicate())
+        .isTrue();
+    assertThat(readTable()).containsExactly("1|0", "2|0", "3|0");
+    table.restoreVersion(3);
+    assertThat(engine.revertVersion(table, 3))
+        .isEqualTo(new RevertResult(4, true, true, List.of(batch)));
+  }
+
+  @Test
+  void followsRowsThroughConcurrentCompactionAndDelete() {
+    long version = updateRow(1, 5);
+    revertAfter(
+        version,
+        this::compactFiles,
+        () -> engine.deleteRows(table, "id = 2").commitWithoutBatchId());
+    assertThat(readTable()).containsExactly("1|0", "3|0");
+    assertThat(table.verifyTable().problems()).isEmpty();
+  }
+
+  @Test
+  void refusesRowThatChangesConcurrently() {
+    long version = updateRow(1, 5);
+    assertThatThrownBy(() -> revertAfter(version, () -> updateRow(1, 5)))
+        .isInstanceOf(CommitConflictException.class)
+        .hasMessageContaining("changed or deleted 1 of the 1 rows");
+    assertThat(readTable()).containsExactly("1|5", "2|0", "3|0");
+  }
+
+  @Test
+  void doesNotRepeatRowsThatAConcurrentRestoreBringsBack() {
+    long version = engine.deleteRows(table, "id > 0").commitWithoutBatchId().version();
+    assertThatThrownBy(() -> revertAfter(version, () -> table.restoreVersion(2)))
+        .hasMessageContaining("after the restore");
+    assertThat(readTable()).containsExactly("1|0", "2|0", "3|0");
+  }
+
+  /** The second restore only adds a file, and leaves the rows that the first one added. */
+  @Test
+  void detectsConcurrentRestoreWhileRevertingARestore() {
+    appendRows(table, createRow(4, 0));
+    engine.deleteRows(table, "id < 4").commitWithoutBatchId();
+    long version = table.restoreVersion(2).version();
+    assertThatThrownBy(() -> revertAfter(version, () -> table.restoreVersion(3)))
+        .hasMessageContaining("after the restore");
+    assertThat(readTable()).containsExactly("1|0", "2|0", "3|0", "4|0");
+  }
+
+  @Test
+  void pausedPredecessorIsADuplicate() {
+    long version = updateRow(1, 5);
+    assertThat(revertAfter(version, () -> engine.revertVersion(table, version)).duplicate())
+        .isTrue();
+    assertThat(readTable()).containsExactly("1|0", "2|0", "3|0");
+  }
+
+  @Test
+  void startsAgainAfterConcurrentChangeOfDefinition() {
+    updateRow(1, 5);
+    compactFiles();
+    revertAfter(3, () -> table.alterTable(SchemaChange.setProperty("deletion-vectors", "false")));
+    assertThat(readTable()).containsExactly("1|0", "2|0", "3|0");
+    assertThat(table.getSnapshot().getDeletedRowCount()).isZero();
+  }
+
+  @Test
+  void revertsUpsertsWhileOthersRewriteTheirFile() {
+    table.alterTable(SchemaChange.setPrimaryKey(List.of("id")));
+    long version = upsertRow(1, 5).join();
+    AtomicBoolean isDone = new AtomicBoolean();
+    CompletableFuture<Integer> lastValue =
+        CompletableFuture.supplyAsync(
+            () -> {
+              int value = 0;
+              do {
+                upsertRow(2, ++value).join();
+                compactFiles();
+              } while (!isDone.get());
+              return value;
+            });
+    try {
+      engine.revertVersion(table, version);
+    } finally {
+      isDone.set(true);
+    }
+    int expectedValue = lastValue.join();
+    assertThat(readTable()).containsExactly("1|0", "2|" + expectedValue, "3|0");
+    upsertRow(1, 6).join();
+    assertThat(readTable()).containsExactly("1|6", "2|" + expectedValue, "3|0");
+  }
+
+  @Test
+  void revertsAGroupOnlyAfterConfirmation() {
+    table.alterTable(SchemaChange.setPrimaryKey(List.of("id")));
+    HistoryEntry group = null;
+    for (int firstId = 100; group == null; firstId += 20) {
+      IntStream.range(firstId, firstId + 20)
+          .mapToObj(id -> upsertRow(id, 0))
+          .toList()
+          .forEach(CompletableFuture::join);
+      group =
+          Iterables.find(
+              table.readHistory(0, table.getSnapshot().getVersion()),
+              entry -> entry.members().size() > 1,
+              null);
+    }
+    long version = group.version();
+    long rowCount = table.getSnapshot().getRowCount();
+    assertThatThrownBy(() -> engine.revertVersion(table, version))
+        .hasMessageContaining("--all-batches");
+    assertThat(engine.revertVersion(table, version, true).revertedBatches())
+        .hasSameSizeAs(group.members());
+    assertThat(table.getSnapshot().getRowCount()).isEqualTo(rowCount - group.members().size());
+  }
+
+  @Test
+  void refusesRowsWhoseKeysMayHaveBeenWrittenSince() {
+    table.alterTable(SchemaChange.setPrimaryKey(List.of("id")));
+    long statement =
+        engine.updateRows(table, Map.of("id", "9"), "id = 1").commitWithoutBatchId().version();
+    long delete =
+        KeyedTable.of(table)
+            .commitWithoutBatchId(
+                ChangeBatch.builder(table.getDefinition()).addDelete(Map.of("id", 2)).build())
+            .version();
+    for (long version : List.of(statement, delete)) {
+      assertThatThrownBy(() -> engine.revertVersion(table, version))
+          .hasMessageContaining("primary key");
+    }
+    assertThat(table.getSnapshot().getVersion()).isEqualTo(delete);
+  }
+
+  @Test
+  void refusesOverwriteThatReplacedColumns() {
+    long version;
+    try (Transaction transaction = table.beginTransaction()) {
+      transaction.setSchemaChanges(
+          SchemaChange.dropColumn("n"), SchemaChange.addColumn("n", PrimitiveType.STRING));
+      transaction.removeFiles(transaction.scanFiles(Predicates.alwaysTrue()));
+      version = transaction.commitWithoutBatchId().version();
+    }
+    assertThatThrownBy(() -> engine.revertVersion(table, version))
+        .hasMessageContaining("column 'n'");
+  }
+
+  @Test
+  void refusesVersionsWithoutRetainedRowChanges() throws IOException {
+    engine.deleteRows(table, "id = 1").commitWithoutBatchId();
+    compactFiles();
+    assertThatThrownBy(() -> engine.revertVersion(table, 4))
+        .hasMessageContaining("changes no rows");
+    assertThatThrownBy(() -> engine.revertVersion(table, 5)).hasMessageContaining("newest version");
+    assertThatThrownBy(
+            () ->
+                revertAfter(
+                    3, () -> table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO))))
+        .isInstanceOf(VersionUnavailableException.class);
+    assertThat(readTable()).containsExactly("2|0", "3|0");
+
+    StoredFormatTest.extractTable(
+        "format-1.zip", directory.resolve("warehouse").resolve(FormatFixture.TABLE));
+    Table old = catalog.loadTable(FormatFixture.TABLE);
+    long version = engine.deleteRows(old, "id = 1").commitWithoutBatchId().version();
+    assertThat(old.upgradeFormat()).isTrue();
+    assertThatThrownBy(() -> engine.revertVersion(old, version)).hasMessageContaining("row ids");
+  }
+
+  /** Runs one of {@code actions} before each of the revert's first uploads. */
+  private RevertResult revertAfter(long version, Runnable... actions) {
+    Queue<Runnable> pendingActions = new ConcurrentLinkedQueue<>(List.of(actions));
+    ObjectStore store = new LocalObjectStore(directory.resolve("warehouse"));
+    ObjectStore interceptedStore =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              if (method.getName().startsWith("put")
+                  && arguments[0].toString().contains("/data/")) {
+                Runnable action = pendingActions.poll();
+                if (action != null) {
+                  action.run();
+                }
+              }
+              return method.invoke(store, arguments);
+            });
+    try (store;
+        Catalog other = Catalog.builder().setObjectStore(interceptedStore).build()) {
+      RevertResult result = engine.revertVersion(other.loadTable("t"), version);
+      assertThat(pendingActions).isEmpty();
+      return result;
+    }
+  }
+
+  private long updateRow(int id, int value) {
+    return engine
+        .updateRows(table, Map.of("n", Integer.toString(value)), "id = " + id)
+        .commitWithoutBatchId()
+        .version();
+  }
+
+  private CompletableFuture<Long> upsertRow(int id, int value) {
+    return KeyedTable.of(table)
+        .commitBatchAsync(
+            ChangeBatch.builder(table.getDefinition())
+                .addUpsert(Map.of("id", id, "n", value))
+                .build(),
+            BatchId.of("writer " + id, value),
+            null)
+        .thenApply(commit -> commit.version());
+  }
+
+  private void compactFiles() {
+    engine.createCompactor(table, CompactionOptions.DEFAULT.withRewriteAll(true)).runPass();
+  }
+}

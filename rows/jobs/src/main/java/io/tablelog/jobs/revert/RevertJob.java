@@ -1,0 +1,227 @@
+package io.tablelog.jobs.revert;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Change;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.Committed;
+import io.tablelog.client.HistoryEntry;
+import io.tablelog.client.Table;
+import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.jobs.JobResult;
+import io.tablelog.jobs.SchemaChangedException;
+import io.tablelog.jobs.TableJob;
+import io.tablelog.jobs.feed.ChangeFeed;
+import io.tablelog.jobs.feed.ChangeSplit;
+import io.tablelog.jobs.feed.ChangeSplitReader;
+import io.tablelog.jobs.feed.ChangeType;
+import io.tablelog.jobs.rewrite.RedoPolicy;
+import io.tablelog.parquet.batch.RowBatch;
+import io.tablelog.parquet.format.RowLineage;
+import io.tablelog.parquet.read.TableReader;
+import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.write.TableWriter;
+import io.tablelog.parquet.write.WriterOptions;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Commits the inverse of one commit's change feed. Rows that come back keep their ids and update
+ * versions, so that the commit before can be reverted next.
+ */
+public final class RevertJob extends TableJob {
+  /** The batch number is the reverted version, so no version is reverted twice. */
+  static final String WRITER_ID = "tablelog.revert";
+
+  private static final int MAX_ROUND_COUNT = 20;
+
+  private final FileStores stores;
+  private final WriterOptions options;
+  private final Change reverted;
+  private final long version;
+  private final boolean includesAllBatches;
+
+  private RevertJob(
+      Table table,
+      FileStores stores,
+      WriterOptions options,
+      Change reverted,
+      boolean includesAllBatches) {
+    super(table, "revert");
+    this.stores = stores;
+    this.options = options.withLineage(true);
+    this.reverted = reverted;
+    this.version = reverted.entry().version();
+    this.includesAllBatches = includesAllBatches;
+  }
+
+  public static RevertResult revertVersion(
+      Table table,
+      FileStores stores,
+      WriterOptions options,
+      long version,
+      boolean includesAllBatches) {
+    long headVersion = table.getSnapshot().getVersion();
+    checkArgument(
+        1 < version && version <= headVersion,
+        "version=%s must be from 2 to the newest version, %s",
+        version,
+        headVersion);
+    Change reverted =
+        Streams.stream(table.readChanges(version - 1, version, Predicates.alwaysTrue()))
+            .findFirst()
+            .orElseThrow(
+                () -> new IllegalArgumentException("Version " + version + " is part of an undrop"));
+    JobResult result =
+        new RevertJob(table, stores, options, reverted, includesAllBatches)
+            .commitBatch(BatchId.of(WRITER_ID, version));
+    return new RevertResult(
+        result.version(),
+        result.duplicate(),
+        result.undone(),
+        RevertRules.listBatches(reverted.entry()));
+  }
+
+  @Override
+  protected boolean redoesConflicts() {
+    return true;
+  }
+
+  @Override
+  protected JobResult runAttempt(@Nullable BatchId batch) {
+    try (Transaction transaction = table.beginTransaction()) {
+      transaction.setOperation(operation);
+      List<ChangeSplit> splits = planSplits();
+      checkArgument(
+          !splits.isEmpty(),
+          "Version %s (%s) changes no rows",
+          version,
+          reverted.entry().operation());
+      RevertRules.checkCommit(reverted, includesAllBatches);
+      TableReader reader =
+          new TableReader(transaction.getDefinition(), table.getObjectStore(), stores);
+      AddedRows addedRows =
+          new AddedRows(reader, splits.stream().filter(split -> !split.isBefore()).toList());
+      writeRemovedRows(transaction, reader, splits.stream().filter(ChangeSplit::isBefore).toList());
+      Committed commit = runRounds(transaction, reader, addedRows, requireNonNull(batch));
+      return JobResult.createResult(commit, List.of(), List.of(), 1);
+    }
+  }
+
+  private List<ChangeSplit> planSplits() {
+    return Lists.newArrayList(ChangeFeed.planSplits(table, version - 1, version));
+  }
+
+  private void writeRemovedRows(
+      Transaction transaction, TableReader reader, List<ChangeSplit> splits) {
+    if (splits.isEmpty()) {
+      return;
+    }
+    TableDefinition definition = reader.getDefinition();
+    RevertRules.checkRemovedRows(table, reverted.entry(), definition);
+    List<Field> columns =
+        RowLineage.appendColumns(ChangeFeed.listDataColumns(definition.getSchema()));
+    try (TableWriter writer =
+        new TableWriter(
+            definition,
+            table.getObjectStore(),
+            transaction.getFileAllocator()::allocatePath,
+            options)) {
+      for (ChangeSplit split : splits) {
+        ChangeSplitReader rows = new ChangeSplitReader(reader, columns, split);
+        for (RowBatch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+          if (definition.findPrimaryKey().isPresent() && hasDelete(rows, batch)) {
+            throw RevertRules.createKeyError(version);
+          }
+          writer.writeBatch(batch);
+        }
+      }
+      transaction.addFiles(writer.finishFiles());
+    }
+  }
+
+  private static boolean hasDelete(ChangeSplitReader rows, RowBatch batch) {
+    return IntStream.range(0, batch.getRowCount())
+        .anyMatch(index -> rows.getChangeType(index) == ChangeType.DELETE);
+  }
+
+  /**
+   * A commit that changes an added row replaces its file, and so conflicts. So does a restore of an
+   * earlier version, if that must lack one of these rows. Otherwise only a read of the whole table
+   * detects the restore, which may bring back the removed rows a second time.
+   */
+  private Committed runRounds(
+      Transaction transaction, TableReader reader, AddedRows addedRows, BatchId batch) {
+    boolean readsWholeTable = !addedRows.hasUpdateVersion(version);
+    if (readsWholeTable) {
+      transaction.recordRead(Predicates.alwaysTrue());
+    }
+    RowRemovals removals = new RowRemovals(table, transaction, reader, options);
+    long examinedVersion = version;
+    for (int roundCount = 1; ; roundCount++) {
+      Optional<Committed> duplicate = transaction.findDuplicate(batch);
+      if (duplicate.isPresent()) {
+        return duplicate.get();
+      }
+      long readVersion = transaction.getSnapshot().getVersion();
+      removals.setPositions(findRows(addedRows, examinedVersion, readVersion));
+      examinedVersion = readVersion;
+      // The lease pins only the read version, and rows that have expired must not come back.
+      var unusedSplits = planSplits();
+      try {
+        return transaction.commitBatch(batch);
+      } catch (CommitConflictException conflict) {
+        if (roundCount == MAX_ROUND_COUNT) {
+          throw conflict;
+        }
+      }
+      // The second round catches up with what the first, long one missed.
+      if (roundCount > 1 && readsWholeTable) {
+        transaction.reserveRows(Predicates.alwaysTrue(), RedoPolicy.DEFAULT.reservation());
+      } else if (roundCount > 1) {
+        transaction.reserveRewrites(Predicates.alwaysTrue(), RedoPolicy.DEFAULT.reservation());
+      }
+      var unusedChanges = transaction.advanceReadVersion();
+      if (!transaction.getDefinition().equals(reader.getDefinition())) {
+        throw new SchemaChangedException(transaction.getSnapshot().getVersion());
+      }
+    }
+  }
+
+  private Map<DataFile, RoaringBitmap> findRows(
+      AddedRows addedRows, long afterVersion, long readVersion) {
+    for (Change commit : table.readChanges(afterVersion, readVersion, Predicates.alwaysTrue())) {
+      if (commit.entry().kind() == HistoryEntry.Kind.RESTORE) {
+        throw new CommitConflictException(
+            "Version %d cannot be reverted after the restore in version %d"
+                .formatted(version, commit.entry().version()),
+            commit.entry().version(),
+            List.of());
+      }
+      addedRows.applyCommit(commit);
+    }
+    Map<DataFile, RoaringBitmap> positions = addedRows.findPositions();
+    long foundCount =
+        positions.values().stream().mapToLong(RoaringBitmap::getLongCardinality).sum();
+    if (foundCount != addedRows.getRowCount()) {
+      throw new CommitConflictException(
+          "Later commits have changed or deleted %d of the %d rows that version %d wrote; revert those commits first, newest first"
+              .formatted(addedRows.getRowCount() - foundCount, addedRows.getRowCount(), version),
+          0,
+          List.of());
+    }
+    return positions;
+  }
+}
