@@ -2,7 +2,7 @@
 
 **Problem.** Dashboards install no connector. Trino reads only manifests, even when a catalog offers to plan, so a server must write real
 ones: for 5 million files and 30 commits a second, without slowing appends, and without a version token from the client.
-[docs/iceberg.md](../docs/iceberg.md) has the current figures and their method.
+[docs/reference/iceberg.md](../docs/reference/iceberg.md) has the current figures and their method.
 
 ## Design
 

@@ -15,7 +15,7 @@ machine with a load average of 50 to 110, as the median and range of three alter
 | The launcher unpacks the native library once | `append` minus `describe` | 0.86 s | 0.37 s |
 
 Load fell between the runs of the 100-million-row cases (plain delete: 9.9 s, then 4.2 s), so the
-ratio is the gain. The other 100-million-row figures in docs/rows.md are from before those two
+ratio is the gain. The other 100-million-row figures in docs/reference/rows.md are from before those two
 changes, except JSON Lines.
 
 **Did not work.** Skipping the second parse of JSON scalars gave no visible gain (3.6x plain before,

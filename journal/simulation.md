@@ -90,7 +90,7 @@ other than plain, dictionary or RLE is now neither divided nor filtered by page.
 own decoders. Its first version compared with Spark's vectorized reader, which itself misread that file's strings from a local path.
 
 **The extra checkpoint and append after damage: justified.** Those seeds used to excuse every key under `metadata/`, and now excuse none, so
-the check became stricter. The two steps hide one leak, which [the manual](../docs/cleanup.md) states: a table that stays idle keeps the parts
+the check became stricter. The two steps hide one leak, which [the manual](../docs/reference/cleanup.md) states: a table that stays idle keeps the parts
 that a lost manifest made obsolete. Because the checkpoint is requested, the final check also cannot show that a repair starts by itself;
 `RecoveryTest` in `core` does.
 

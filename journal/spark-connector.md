@@ -1,7 +1,7 @@
 # Spark connector
 
 Timings are from `experiments/connectors/compare_peers.py` on a heavily loaded shared machine.
-`docs/spark.md` has the current table.
+`docs/reference/spark.md` has the current table.
 
 ## Reading without a Hadoop file system
 

@@ -2,7 +2,7 @@
 
 This is a model-made review, by a model that wrote none of the reviewed code. It compares the code's
 assumptions with the S3 API, gRPC, the Parquet format, Spark's DataSource V2 and Flink's Sink V2, and
-reads core's commit, head, checkpoint and cleanup packages against `docs/format.md`. The sources were
+reads core's commit, head, checkpoint and cleanup packages against `docs/format/protocol.md`. The sources were
 excerpts of the S3 API reference, the public issues named below, and the reviewer's own knowledge of the
 other interfaces. Nothing ran against Amazon S3. The Iceberg REST catalog is not covered.
 

@@ -1,4 +1,4 @@
-# Three table servers. docs/deployment.md lists the values to change and the secrets to create.
+# Three table servers. docs/guides/kubernetes.md lists the values to change and the secrets to create.
 apiVersion: v1
 kind: ConfigMap
 metadata:

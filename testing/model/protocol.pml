@@ -1,4 +1,4 @@
-/* The protocol of docs/format.md. Run it with testing/model/check. */
+/* The protocol of docs/format/protocol.md. Run it with testing/model/check. */
 #include "state.pml"
 #include "commit.pml"
 #include "actors.pml"

@@ -31,7 +31,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the examples of docs/java-api.md. */
+/** Runs the examples of docs/reference/java-api.md. */
 class JavaApiExamplesTest {
   @TempDir private Path directory;
 
@@ -41,7 +41,7 @@ class JavaApiExamplesTest {
         removeWhitespace(
             Files.readString(
                 Path.of("src/test/java", getClass().getName().replace('.', '/') + ".java")));
-    assertThat(Examples.readBlocks("docs/java-api.md", "java"))
+    assertThat(Examples.readBlocks("docs/reference/java-api.md", "java"))
         .isNotEmpty()
         .allSatisfy(example -> assertThat(source).contains(removeWhitespace(example)));
   }

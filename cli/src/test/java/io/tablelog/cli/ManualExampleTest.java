@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ManualExampleTest {
   @Test
   void runsShellExamplesOfCommandLineManual(@TempDir Path directory) throws Exception {
-    assertThat(runScript(Examples.readScript("docs/cli.md"), directory))
+    assertThat(runScript(Examples.readScript("docs/reference/cli.md"), directory))
         .contains("Already committed as version 2", "sale", "Committed version 4", "0 problems");
   }
 
@@ -26,7 +26,7 @@ class ManualExampleTest {
   void runsShellExamplesOfCleanupManual(@TempDir Path directory) throws Exception {
     String script =
         "export TABLELOG_WAREHOUSE=$PWD; tablelog create T --schema 'id int'\n"
-            + Examples.readScript("docs/cleanup.md").replace("./tablelog", "tablelog")
+            + Examples.readScript("docs/reference/cleanup.md").replace("./tablelog", "tablelog")
             + "tablelog describe T";
 
     assertThat(runScript(script, directory)).containsPattern("retention\\W+30d");
@@ -37,7 +37,7 @@ class ManualExampleTest {
     assertThat(
             runScript(
                 "export TABLELOG_WAREHOUSE=$PWD/warehouse\n"
-                    + Examples.readScript("docs/upserts.md"),
+                    + Examples.readScript("docs/reference/upserts.md"),
                 directory))
         .containsPattern("sport\\W+Oslo")
         .doesNotContain("late", "Rome");
@@ -48,7 +48,7 @@ class ManualExampleTest {
     assertThat(
             runScript(
                 "export TABLELOG_WAREHOUSE=$PWD/warehouse\n"
-                    + Examples.readScript("docs/change-feed.md"),
+                    + Examples.readScript("docs/reference/change-feed.md"),
                 directory))
         .containsPattern(
             "1\\W+new\\W+update_preimage\\W+3.*\n\\W*1\\W+sale\\W+update_postimage\\W+3.*\n\\W*2\\W+new\\W+delete\\W+4")
@@ -82,7 +82,7 @@ class ManualExampleTest {
     assertThat(
             runScript(
                 "export TABLELOG_WAREHOUSE=$PWD/warehouse\n"
-                    + Examples.readScript("docs/partitioning.md"),
+                    + Examples.readScript("docs/reference/partitioning.md"),
                 directory))
         .contains("day(seen)=2024-03-09, bucket(16, id)=4", "hour(seen)=2024-03-11-08")
         .doesNotContain("2024-03-10");
@@ -112,7 +112,7 @@ class ManualExampleTest {
     assertThat(
             runScript(
                 "export TABLELOG_WAREHOUSE=$PWD/warehouse\n"
-                    + Examples.readScript("docs/migration.md"),
+                    + Examples.readScript("docs/reference/migration.md"),
                 directory))
         .contains(
             "added 1 and removed 0 files", "731", "nothing changed", "with 1 stream positions");
@@ -144,7 +144,7 @@ class ManualExampleTest {
     assertThat(
             runScript(
                 "export TABLELOG_WAREHOUSE=$PWD/warehouse\n"
-                    + Examples.readScript("docs/catalog.md"),
+                    + Examples.readScript("docs/reference/catalog.md"),
                 directory))
         .contains("Already committed as version 2")
         .containsPattern("Oslo\\W+2")

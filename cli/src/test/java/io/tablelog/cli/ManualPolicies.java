@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Converts the table of roles in docs/operations.md to policies that MinIO enforces. */
+/** Converts the table of roles in docs/reference/operations.md to policies that MinIO enforces. */
 public final class ManualPolicies {
   private static final String BUCKET_ARN = "arn:aws:s3:::" + MinioServer.BUCKET;
   private static final Pattern CODE_SPAN = Pattern.compile("`([^`]+)`");
@@ -82,7 +82,7 @@ public final class ManualPolicies {
       repository = repository.getParent();
     }
     String row =
-        Files.readAllLines(repository.resolve("docs/operations.md")).stream()
+        Files.readAllLines(repository.resolve("docs/reference/operations.md")).stream()
             .dropWhile(line -> !line.endsWith("# IAM"))
             .filter(line -> line.startsWith("| " + start))
             .findFirst()

@@ -33,7 +33,7 @@ class SequencerGuideTest {
   @Test
   void commitsThroughASeparateSequencerOverTls() throws Exception {
     List<String> commands =
-        Examples.readBlocks("docs/sequencer.md", "text").get(0).lines().toList();
+        Examples.readBlocks("docs/reference/sequencer.md", "text").get(0).lines().toList();
     assertThat(commands.get(0)).startsWith("export " + SequencerServer.TOKEN_VARIABLE + "=");
     Path warehouse = Files.createDirectory(directory.resolve("warehouse"));
     createCertificate();

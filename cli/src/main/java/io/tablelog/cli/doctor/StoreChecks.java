@@ -80,7 +80,7 @@ final class StoreChecks {
             "delete",
             this::deleteProbe,
             WARN,
-            "Servers and cleanup need s3:DeleteObject (docs/operations.md); writers do not. Delete "
+            "Servers and cleanup need s3:DeleteObject (docs/reference/operations.md); writers do not. Delete "
                 + store.getLocation(probeKey)
                 + " with such a role.");
     findings.runCheck("create-if-absent", this::raceCreates, FAIL, CREATE_FIX);

@@ -17,8 +17,8 @@ import org.junit.jupiter.api.Test;
 
 /** Runs the examples of the Spark guides on the shaded jar. */
 class GuideIT extends SparkFixture {
-  private static final String PAGE = "docs/spark.md";
-  private static final String STREAMING_PAGE = "docs/spark-streaming.md";
+  private static final String PAGE = "docs/reference/spark.md";
+  private static final String STREAMING_PAGE = "docs/reference/spark-streaming.md";
 
   /**
    * The command {@code pyspark} passes its options to {@code SparkSubmit}. This runs that class in
@@ -65,7 +65,7 @@ class GuideIT extends SparkFixture {
 
   @Test
   void runsUpsertExamples() throws Exception {
-    String page = "docs/spark-upserts.md";
+    String page = "docs/reference/spark-upserts.md";
     for (String example : Examples.readBlocks(page, "sql")) {
       runSql(example.strip().split(";"));
     }

@@ -22,7 +22,7 @@ import org.apache.iceberg.inmemory.InMemoryCatalog;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Checks what docs/iceberg.md says of incremental reads. */
+/** Checks what docs/reference/iceberg.md says of incremental reads. */
 final class IncrementalScanTest extends CatalogFixture {
   private long olderVersion;
   private Table exported;

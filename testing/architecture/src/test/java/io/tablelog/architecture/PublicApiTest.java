@@ -49,16 +49,16 @@ class PublicApiTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "cleanup",
-        "conditions",
+        "reference/cleanup",
+        "reference/conditions",
         "flink",
-        "import",
-        "java-api",
-        "maintenance",
-        "row-changes",
-        "rows",
-        "storage",
-        "upserts"
+        "reference/import",
+        "reference/java-api",
+        "reference/maintenance",
+        "reference/row-changes",
+        "reference/rows",
+        "reference/storage",
+        "reference/upserts"
       })
   void includesEveryTypeThatGuideNames(String guide) throws IOException {
     Set<String> otherWords =

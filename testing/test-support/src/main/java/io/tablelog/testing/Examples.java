@@ -21,7 +21,9 @@ public final class Examples {
 
   private Examples() {}
 
-  /** Returns the code blocks in {@code language} of a page, such as {@code docs/cli.md}. */
+  /**
+   * Returns the code blocks in {@code language} of a page, such as {@code docs/reference/cli.md}.
+   */
   public static List<String> readBlocks(String page, String language) throws IOException {
     return Pattern.compile("```" + language + "\n(.*?)```", Pattern.DOTALL)
         .matcher(Files.readString(REPOSITORY.resolve(page)))

@@ -2,7 +2,7 @@ package io.tablelog.testing;
 
 /**
  * Marks the assertions that an open bug fails. The README lists each such bug under its name, and
- * docs/iceberg.md lists the defects of other readers.
+ * docs/reference/iceberg.md lists the defects of other readers.
  */
 public final class KnownBugs {
   /** Assertions of the right outcome. */

@@ -24,7 +24,7 @@ public final class SparkVersions {
   /** Returns an error, because Spark would hide an exception behind a message of its own. */
   public static LinkageError createUnsupportedError() {
     return new LinkageError(
-        "tablelog-spark.jar supports Spark %s with Scala 2.13, but this is Spark %s with Scala %s. Use Iceberg's Spark runtime instead, with a REST catalog whose uri is a Tablelog server's /iceberg endpoint; see docs/iceberg.md"
+        "tablelog-spark.jar supports Spark %s with Scala 2.13, but this is Spark %s with Scala %s. Use Iceberg's Spark runtime instead, with a REST catalog whose uri is a Tablelog server's /iceberg endpoint; see docs/reference/iceberg.md"
             .formatted(
                 String.join(" and ", SUPPORTED_VERSIONS),
                 getVersion(),

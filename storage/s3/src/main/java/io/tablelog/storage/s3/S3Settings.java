@@ -12,7 +12,7 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 
-/** How to connect to an S3 service. docs/storage.md lists the variables. Immutable. */
+/** How to connect to an S3 service. docs/reference/storage.md lists the variables. Immutable. */
 public final class S3Settings {
   /** The variable with comma-separated endpoints. It overrides {@code AWS_ENDPOINT_URL}. */
   public static final String ENDPOINTS_VARIABLE = Variables.ENDPOINTS;

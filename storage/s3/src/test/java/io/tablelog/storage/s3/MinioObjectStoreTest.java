@@ -37,7 +37,7 @@ class MinioObjectStoreTest extends ObjectStoreContract {
 
   @Test
   @Override
-  @Disabled("MinIO 2025-01-20 ignores If-Match for an absent key (docs/storage.md)")
+  @Disabled("MinIO 2025-01-20 ignores If-Match for an absent key (docs/reference/storage.md)")
   protected void doesNotRecreateDeletedObjectByConditionalReplace() {}
 
   @ParameterizedTest
