@@ -76,7 +76,8 @@ record ChangeCommit(Table table, Map<String, String> environment, long shardByte
     long byteCount =
         chunks.stream()
             .mapToLong(
-                chunk -> chunk.getByteCount() + chunk.getRowCount() * CHANGE_OVERHEAD_BYTE_COUNT)
+                chunk ->
+                    chunk.getByteCount() + chunk.getLiveRowCount() * CHANGE_OVERHEAD_BYTE_COUNT)
             .sum();
     if (byteCount <= shardByteCount) {
       ChangeBatch changes =

@@ -86,7 +86,7 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult>
       files = null;
     }
     for (DataFile file : finished) {
-      metrics.getNumRecordsSendCounter().inc(file.getRowCount());
+      metrics.getNumRecordsSendCounter().inc(file.getLiveRowCount());
       metrics.getNumBytesSendCounter().inc(file.getByteCount());
     }
     WriteResult result = new WriteResult(finished, lease.finishBatch(isEndOfInput), rowDigest);
