@@ -1,5 +1,6 @@
 package io.tablelog.core.commit;
 
+import com.google.common.collect.Comparators;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.Refusal;
@@ -24,6 +25,12 @@ final class AppendsBehindGroups {
   /** A sequencer is busy while its groups follow each other within this time. */
   private static final Duration MAX_GROUP_INTERVAL = Duration.ofMillis(600);
 
+  /** Limits the wait for an imminent group, during which clients send their appends again. */
+  private static final Duration IMMINENT_GROUP_TIMEOUT = Duration.ofSeconds(1);
+
+  /** If this many batches arrived during one cycle, more are almost certainly waiting. */
+  private static final int MIN_BACKLOG_MEMBER_COUNT = 4;
+
   private final Scheduler scheduler;
   private final Executor loop;
   private final Consumer<PendingCommit> enqueueCommit;
@@ -33,10 +40,14 @@ final class AppendsBehindGroups {
   private boolean expectsGroup;
   private boolean hasGroupInRound;
 
+  /** Until then, a refused group is being redone, or a sequencer with a backlog prepares one. */
+  private long imminentGroupDeadlineNanos;
+
   AppendsBehindGroups(Scheduler scheduler, Executor loop, Consumer<PendingCommit> enqueueCommit) {
     this.scheduler = scheduler;
     this.loop = loop;
     this.enqueueCommit = enqueueCommit;
+    this.imminentGroupDeadlineNanos = scheduler.getNanoTime();
   }
 
   /** Returns whether {@code pending} is a group that an append can make conflict. */
@@ -51,18 +62,19 @@ final class AppendsBehindGroups {
 
   /** Takes over {@code pending} if it should wait, and returns whether it did. */
   boolean tryDelayAppend(PendingCommit pending) {
-    if (!expectsGroup || hasGroupInRound || !isLastGroupRecent() || !mayWait(pending)) {
+    boolean isSequencerBusy = isGroupImminent() || (expectsGroup && isLastGroupRecent());
+    if (!isSequencerBusy || hasGroupInRound || !mayWait(pending)) {
       return false;
     }
     if (waiting.isEmpty()) {
       long expectedReleaseCount = releaseCount;
       scheduler.scheduleTask(
-          MAX_WAIT,
+          isGroupImminent() ? Comparators.min(MAX_WAIT, getTimeUntilDeadline()) : MAX_WAIT,
           () ->
               loop.execute(
                   () -> {
                     if (releaseCount == expectedReleaseCount) {
-                      releaseAppends(enqueueCommit);
+                      releaseAppends(this::endWait);
                     }
                   }));
     }
@@ -78,12 +90,21 @@ final class AppendsBehindGroups {
       return;
     }
     CommitResponse response = decided.response();
-    expectsGroup =
-        isLastGroupRecent()
-            || (response.hasRefusal()
-                && response.getRefusal().getReason() == Refusal.Reason.CONFLICT);
-    lastGroupNanos = scheduler.getNanoTime();
+    boolean isConflict =
+        response.hasRefusal() && response.getRefusal().getReason() == Refusal.Reason.CONFLICT;
+    long nowNanos = scheduler.getNanoTime();
+    expectsGroup = isLastGroupRecent() || isGroupImminent() || isConflict;
+    lastGroupNanos = nowNanos;
+    // Further conflicts do not extend the deadline, so they cannot starve appends.
+    if (isConflict && !isGroupImminent()) {
+      imminentGroupDeadlineNanos = nowNanos + IMMINENT_GROUP_TIMEOUT.toNanos();
+    }
     if (response.hasAccepted()) {
+      boolean hasBacklog =
+          expectsGroup
+              && pending.request.getRecord().getEntry().getMembersCount()
+                  >= MIN_BACKLOG_MEMBER_COUNT;
+      imminentGroupDeadlineNanos = nowNanos + (hasBacklog ? IMMINENT_GROUP_TIMEOUT.toNanos() : 0);
       hasGroupInRound = true;
       releaseAppends(queue::add);
     }
@@ -94,6 +115,22 @@ final class AppendsBehindGroups {
     List<PendingCommit> released = List.copyOf(waiting);
     waiting.clear();
     released.forEach(receiver);
+  }
+
+  private void endWait(PendingCommit pending) {
+    if (isGroupImminent() && pending.inboxRequest == null) {
+      scheduler.execute(() -> pending.response.complete(DelayedCommits.RETRY_RESPONSE));
+    } else {
+      enqueueCommit.accept(pending);
+    }
+  }
+
+  private boolean isGroupImminent() {
+    return getTimeUntilDeadline().toNanos() > 0;
+  }
+
+  private Duration getTimeUntilDeadline() {
+    return Duration.ofNanos(imminentGroupDeadlineNanos - scheduler.getNanoTime());
   }
 
   private boolean isLastGroupRecent() {

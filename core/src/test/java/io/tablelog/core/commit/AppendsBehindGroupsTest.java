@@ -10,6 +10,7 @@ import io.tablelog.core.runtime.ManualScheduler;
 import io.tablelog.core.service.RequestContext;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -62,10 +63,56 @@ class AppendsBehindGroupsTest {
     assertThat(appends.tryDelayAppend(append)).isFalse();
   }
 
+  @Test
+  void delaysAppendsDuringTheRedoOfARefusedGroup() {
+    decideGroup(CONFLICT);
+
+    assertAppendFollowsSlowGroup();
+  }
+
+  @Test
+  void delaysAppendsUntilTheNextGroupOfASequencerWithABacklog() {
+    decideGroup(ACCEPTANCE, 4);
+    decideGroup(ACCEPTANCE, 4);
+
+    assertAppendFollowsSlowGroup();
+  }
+
+  @Test
+  void releasesAppendsAfterOneSecondOfConflicts() {
+    decideGroup(CONFLICT);
+    scheduler.runFor(Duration.ofMillis(900));
+    decideGroup(CONFLICT);
+
+    assertThat(appends.tryDelayAppend(append)).isTrue();
+    scheduler.runFor(Duration.ofMillis(101));
+
+    assertThat(nextRound).containsExactly(append);
+  }
+
+  private void assertAppendFollowsSlowGroup() {
+    assertThat(appends.tryDelayAppend(append)).isTrue();
+    scheduler.runFor(Duration.ofMillis(700));
+    assertThat(append.response).isCompletedWithValue(DelayedCommits.RETRY_RESPONSE);
+    PendingCommit retry = createAppend();
+    assertThat(appends.tryDelayAppend(retry)).isTrue();
+    decideGroup(ACCEPTANCE);
+
+    assertThat(sameRound).containsExactly(retry);
+    assertThat(nextRound).isEmpty();
+  }
+
   private void decideGroup(Decision.Answer answer) {
+    decideGroup(answer, 1);
+  }
+
+  private void decideGroup(Decision.Answer answer, int memberCount) {
     CommitRequest.Builder request =
         append.request.toBuilder().addReadPredicates(PredicateProto.getDefaultInstance());
-    request.getRecordBuilder().getEntryBuilder().addMembers(GroupMember.getDefaultInstance());
+    request
+        .getRecordBuilder()
+        .getEntryBuilder()
+        .addAllMembers(Collections.nCopies(memberCount, GroupMember.getDefaultInstance()));
     appends.recordAnswer(
         new PendingCommit(request.build(), RequestContext.NONE), answer, sameRound);
     appends.startRound();

@@ -194,6 +194,8 @@ final class AppendCombiner {
         new TableWriter(
             definition, table.getObjectStore(), allocator::allocatePath, WriterOptions.DEFAULT)) {
       writer.shareMemoryLimit();
+      writer.setSmallFileListener(
+          (file, content) -> SharedSequencers.indexFile(table, definition, file, content));
       for (WaitingAppend member : members) {
         writer.writeBatch(member.content().rows());
         NewRowWriter.checkPartitionCount(writer);

@@ -8,7 +8,6 @@ import io.tablelog.client.GroupRefusedException;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.service.TableService;
@@ -37,6 +36,7 @@ final class GroupCommit implements AutoCloseable {
 
   private final SequencerContext context;
   private final Transaction transaction;
+  private final InterleavedWrites interleaving;
 
   /** The batches that this transaction may still commit. */
   private final List<WaitingBatch> members;
@@ -46,15 +46,33 @@ final class GroupCommit implements AutoCloseable {
   /** The edits that the transaction has. */
   private GroupEdits edits = GroupEdits.NONE;
 
+  /** The files that may hold the keys at the read version. */
+  private List<DataFile> readFiles = List.of();
+
   /** Whether the read version includes every commit that preceded the members' submission. */
   private boolean isHeadConfirmed;
 
-  GroupCommit(SequencerContext context, Transaction transaction, List<WaitingBatch> batches) {
+  GroupCommit(
+      SequencerContext context,
+      Transaction transaction,
+      InterleavedWrites interleaving,
+      List<WaitingBatch> batches) {
+    this.interleaving = interleaving;
     this.context = context;
     this.transaction = transaction;
     this.members = new ArrayList<>(batches);
     transaction.setOperation(Sequencer.OPERATION);
     transaction.setPreviewListener(context.index()::prefetchFiles);
+  }
+
+  /** Answers the reruns among the members, so that their rows are never written. */
+  void completeDuplicates() {
+    try {
+      restartReads(0);
+      completeDuplicates(members);
+    } catch (RuntimeException failure) {
+      LOG.debug("The group's duplicates are left to its commit", failure);
+    }
   }
 
   /**
@@ -63,21 +81,12 @@ final class GroupCommit implements AutoCloseable {
    */
   void uploadAhead(GroupEdits pending) {
     try {
-      restartReads(0);
-      completeDuplicates(members);
       GroupPlan current = updatePlan();
-      if (current != null) {
-        List<StoredRow> rows =
-            current.search.findRows(
-                pending.applyToFiles(transaction.scanFiles(current.keyPredicate)));
-        // A row that the previous group inserts gets its id only with that commit.
-        if (rows.stream()
-                .allMatch(
-                    row ->
-                        row.rowId() != StoredRow.NO_ROW_ID || MarkerFiles.isMarkerFile(row.file()))
-            && applyMembers(current.changes, rows)) {
-          var unused = current.files.uploadFiles();
-        }
+      if (current != null
+          && applyMembers(
+              current.changes,
+              pending.predictRows(transaction.scanFiles(current.keyPredicate), current.search))) {
+        var unused = current.files.uploadFiles();
       }
     } catch (RuntimeException failure) {
       LOG.debug("The group's files are left to its commit", failure);
@@ -109,6 +118,7 @@ final class GroupCommit implements AutoCloseable {
                     .commitGroup(members.stream().map(WaitingBatch::member).toList()));
         JobResult result =
             JobResult.createResult(committed, edits.added(), edits.removed(), roundCount);
+        interleaving.recordGroup(committed.version(), readFiles);
         members.forEach(member -> member.outcome().complete(result));
         return edits.added();
       } catch (GroupRefusedException refusal) {
@@ -129,6 +139,9 @@ final class GroupCommit implements AutoCloseable {
         if (roundCount == 2) {
           // One conflict is usually with a job that has just used the table's hold.
           transaction.requestHold(MAX_HOLD);
+        }
+        if (roundCount <= 3 && !transaction.isHolding()) {
+          // Confirming the head would cost a request to the store.
           restartReads(conflict.getConflictingVersion());
         } else {
           transaction.advanceReadVersion();
@@ -177,6 +190,7 @@ final class GroupCommit implements AutoCloseable {
 
   private List<StoredRow> findRows(GroupPlan current) {
     List<DataFile> files = transaction.scanFiles(current.keyPredicate);
+    readFiles = files;
     List<StoredRow> rows = current.search.findRows(files);
     context
         .index()

@@ -1,7 +1,8 @@
 package io.tablelog.sequencer;
 
 import io.tablelog.core.file.DataFile;
-import java.util.Collection;
+import io.tablelog.sequencer.index.KeySearch;
+import io.tablelog.sequencer.index.StoredRow;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,12 +11,44 @@ import java.util.Map;
 record GroupEdits(List<DataFile> removed, List<DataFile> added) {
   static final GroupEdits NONE = new GroupEdits(List.of(), List.of());
 
-  /** Predicts the files after these edits. {@code files} may already include them. */
-  Collection<DataFile> applyToFiles(List<DataFile> files) {
+  /**
+   * Predicts the result of {@code search} after these edits, with the row ids that their commit
+   * assigns. {@code files} may already include the edits.
+   */
+  List<StoredRow> predictRows(List<DataFile> files, KeySearch search) {
     Map<String, DataFile> filesByPath = new HashMap<>();
     files.forEach(file -> filesByPath.put(file.getPhysicalPath(), file));
     removed.forEach(file -> filesByPath.remove(file.getPhysicalPath()));
     added.forEach(file -> filesByPath.putIfAbsent(file.getPhysicalPath(), file));
-    return filesByPath.values();
+    Map<String, Long> firstRowIds = predictFirstRowIds(files);
+    return search.findRows(filesByPath.values()).stream()
+        .map(
+            row -> {
+              Long firstRowId =
+                  row.rowId() == StoredRow.NO_ROW_ID
+                      ? firstRowIds.get(row.file().getPhysicalPath())
+                      : null;
+              return firstRowId == null ? row : row.withRowId(firstRowId + row.position());
+            })
+        .toList();
+  }
+
+  /**
+   * The log numbers new files in their sort order, after the last file of the table. That is
+   * usually among {@code files}, because consecutive groups write to the same partitions.
+   */
+  private Map<String, Long> predictFirstRowIds(List<DataFile> files) {
+    long nextRowId =
+        files.stream()
+            .mapToLong(
+                file -> file.getAttributes().firstRowId().orElse(0) + file.getPhysicalRowCount())
+            .max()
+            .orElse(0);
+    Map<String, Long> firstRowIds = new HashMap<>();
+    for (DataFile file : added.stream().filter(file -> !file.hasLineage()).sorted().toList()) {
+      firstRowIds.put(file.getPhysicalPath(), nextRowId);
+      nextRowId += file.getPhysicalRowCount();
+    }
+    return firstRowIds;
   }
 }

@@ -107,6 +107,14 @@ final class KeyState {
     return oldRow != null && !hasCompleteUpsert;
   }
 
+  /** Returns the last upsert if it names every column, and otherwise null. */
+  @Nullable Upsert findCompleteUpsert() {
+    return lastUpsert != null
+            && lastUpsert.columns.cardinality() == lastUpsert.rows.getFields().size()
+        ? lastUpsert
+        : null;
+  }
+
   /** Returns the last upsert that names a column of {@link ChangeBatch#listColumns}, or null. */
   @Nullable Upsert findUpsert(int column) {
     Upsert upsert = lastUpsert;

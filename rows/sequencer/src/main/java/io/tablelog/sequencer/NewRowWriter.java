@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -46,6 +47,7 @@ final class NewRowWriter {
   NewRowWriter(GroupChanges changes, TableWriter writer) {
     this.changes = changes;
     this.writer = writer;
+    writer.setColumnLoop(ParallelColumns.LOOP);
     tableColumns = changes.getDefinition().getSchema().getFields();
     batchColumns =
         tableColumns.stream()
@@ -128,8 +130,17 @@ final class NewRowWriter {
 
   /** {@code oldValues} has the old row of each of {@code states}, or is null if they need none. */
   private void writeBatch(List<KeyState> states, @Nullable RowBatch oldValues) {
-    ParallelColumns.LOOP.forEachColumn(
-        batchColumns.length, column -> copyColumn(column, states, oldValues));
+    List<KeyState.Upsert> completeUpserts =
+        states.stream().flatMap(state -> Stream.ofNullable(state.findCompleteUpsert())).toList();
+    if (completeUpserts.size() == states.size()) {
+      RowGatherer gatherer = new RowGatherer(completeUpserts);
+      ParallelColumns.LOOP.forEachColumn(
+          batchColumns.length,
+          column -> gatherer.copyColumn(batchColumns[column], output.getColumn(column)));
+    } else {
+      ParallelColumns.LOOP.forEachColumn(
+          batchColumns.length, column -> copyColumn(column, states, oldValues));
+    }
     for (KeyState state : states) {
       // The commit replaces a null with a new row id, and with its own version.
       StoredRow old = state.findOldRow();

@@ -59,6 +59,7 @@ public final class Sequencer implements AutoCloseable {
   private final SequencerContext context;
   private final TransactionSource transactions;
   private final Runnable idleListener;
+  private final InterleavedWrites interleaving = new InterleavedWrites();
 
   // Only the thread that commits uses these.
   private final Set<Partition> markerPartitions = new HashSet<>();
@@ -139,6 +140,21 @@ public final class Sequencer implements AutoCloseable {
         THREADS);
   }
 
+  /**
+   * Indexes a file from its {@code content}, so that the group after its commit need not read it.
+   */
+  void indexFile(TableDefinition definition, DataFile file, byte[] content) {
+    monitor.enter();
+    try {
+      // Without a worker, nothing would free the index.
+      if (hasWorker) {
+        context.index().addFile(definition, file, content);
+      }
+    } finally {
+      monitor.leave();
+    }
+  }
+
   /** Waits until every submitted batch has its outcome, and frees the index. */
   @Override
   public void close() {
@@ -184,7 +200,7 @@ public final class Sequencer implements AutoCloseable {
 
   /**
    * Commits groups until the queue stays empty. Each uploads its files while the previous one
-   * commits.
+   * commits, unless other writers would invalidate them.
    */
   private void commitGroups(List<WaitingBatch> firstGroup) {
     CompletableFuture<Void> previousCommit = CompletableFuture.completedFuture(null);
@@ -202,14 +218,21 @@ public final class Sequencer implements AutoCloseable {
               .whenComplete((unused, failure) -> edits.complete(GroupEdits.NONE))
               .thenRun(transactions::openLeasesAhead);
       previousEdits = edits.join();
+      if (interleaving.isWriteExpected()) {
+        previousCommit.join();
+      }
     }
     previousCommit.join();
   }
 
   private GroupCommit prepareGroup(List<WaitingBatch> batches, GroupEdits pending) {
-    GroupCommit commit = new GroupCommit(context, transactions.beginTransaction(), batches);
+    GroupCommit commit =
+        new GroupCommit(context, transactions.beginTransaction(), interleaving, batches);
     try {
-      commit.uploadAhead(pending);
+      commit.completeDuplicates();
+      if (!pending.equals(GroupEdits.NONE)) {
+        commit.uploadAhead(pending);
+      }
       return commit;
     } catch (Error failure) {
       commit.close();

@@ -3,6 +3,8 @@ package io.tablelog.sequencer;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.GroupedBatch;
 import io.tablelog.client.Table;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.write.WriterOptions;
@@ -34,9 +36,23 @@ final class SharedSequencers {
     return getSequencer(table, environment).warmUp(changes);
   }
 
+  /** Passes an appended file to the table's sequencer, if it has one. */
+  static synchronized void indexFile(
+      Table table, TableDefinition definition, DataFile file, byte[] content) {
+    Sequencer sequencer = SEQUENCERS.get(createKey(table));
+    if (sequencer != null) {
+      sequencer.indexFile(definition, file, content);
+    }
+  }
+
+  private static TableKey createKey(Table table) {
+    return new TableKey(
+        table.getCatalog(), table.getDirectory(), table.getAsync().getIncarnation());
+  }
+
   private static Sequencer getSequencer(Table table, Map<String, String> environment) {
     return SEQUENCERS.computeIfAbsent(
-        new TableKey(table.getCatalog(), table.getDirectory(), table.getAsync().getIncarnation()),
+        createKey(table),
         key -> {
           FileStores fileStores = new FileStores(environment);
           KeyIndex index = new KeyIndex(table, fileStores, IndexMemory.SHARED);

@@ -14,12 +14,17 @@ import java.util.concurrent.Executor;
  */
 final class TransactionSource {
   /** A lease may wait for one log object before its own, which together outlast a short cycle. */
-  private static final int PREPARED_COUNT = 2;
+  private static final int MIN_PREPARED_COUNT = 2;
+
+  /** Leases that open together share a log object, for which the next group may have to wait. */
+  private static final int MAX_PREPARED_COUNT = 10;
 
   private final Table table;
   private final Executor executor;
   private final Queue<CompletableFuture<Transaction>> prepared = new ConcurrentLinkedQueue<>();
-  private boolean isBusy;
+
+  /** The commits since the sequencer was idle. */
+  private long commitCount;
 
   TransactionSource(Table table, Executor executor) {
     this.table = table;
@@ -39,10 +44,12 @@ final class TransactionSource {
    * Must follow each commit. An opening directly before one would make it wait for a log object.
    */
   synchronized void openLeasesAhead() {
-    while (isBusy && prepared.size() < PREPARED_COUNT) {
-      prepared.add(CompletableFuture.supplyAsync(table::beginTransaction, executor));
+    if (prepared.size() < MIN_PREPARED_COUNT) {
+      while (prepared.size() < Math.min(commitCount, MAX_PREPARED_COUNT)) {
+        prepared.add(CompletableFuture.supplyAsync(table::beginTransaction, executor));
+      }
     }
-    isBusy = true;
+    commitCount++;
   }
 
   /** Closes the prepared transactions, so that an idle sequencer pins no version. */
@@ -55,6 +62,6 @@ final class TransactionSource {
         .toList()
         .forEach(CompletableFuture::join);
     prepared.clear();
-    isBusy = false;
+    commitCount = 0;
   }
 }

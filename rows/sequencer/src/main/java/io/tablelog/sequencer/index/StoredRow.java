@@ -23,4 +23,8 @@ public record StoredRow(
 
   /** Stands for the id that an unfinished upgrade has yet to assign, above all existing ones. */
   public static final long NO_ROW_ID = Long.MAX_VALUE;
+
+  public StoredRow withRowId(long newRowId) {
+    return new StoredRow(keyNumber, file, deletedPositions, position, newRowId, sequence);
+  }
 }

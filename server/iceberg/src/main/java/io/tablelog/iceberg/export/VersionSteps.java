@@ -12,6 +12,9 @@ record VersionSteps(ExportedTable table, ExportFiles output) {
   /** Bounds the work for versions that nobody may ever read. */
   private static final int MAX_FILE_COUNT = 2_000;
 
+  /** The conversion of a version's vectors takes longer than a busy sequencer's next group. */
+  private static final int MAX_UPSERTED_VECTOR_COUNT = 16;
+
   /** Returns the version with which a new export of the table in {@code head} starts. */
   static long selectFirstVersion(TableHeader head) {
     long oldestVersion = Math.max(head.getIncarnation(), head.getRetention().getVersion());
@@ -23,7 +26,13 @@ record VersionSteps(ExportedTable table, ExportFiles output) {
   /** Returns whether {@code entries} are few and small enough to be exported one by one. */
   static boolean canExportEach(List<Entry> entries) {
     return entries.size() < SnapshotHistory.MAX_SNAPSHOT_COUNT
-        && ExportedTable.countChangedFiles(entries) <= MAX_FILE_COUNT;
+        && ExportedTable.countChangedFiles(entries) <= MAX_FILE_COUNT
+        && entries.stream()
+                .limit(Math.max(0, entries.size() - 1))
+                .filter(entry -> entry.getMembersCount() > 0)
+                .mapToLong(entry -> entry.getData().getReplacedFileCount())
+                .sum()
+            <= MAX_UPSERTED_VECTOR_COUNT;
   }
 
   /** Returns {@code first}, and then the export after each of the {@code entries} since it. */
