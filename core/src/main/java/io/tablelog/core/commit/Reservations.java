@@ -3,10 +3,13 @@ package io.tablelog.core.commit;
 import com.google.common.collect.Iterables;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.PredicateCodec;
+import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.Reservation;
 import io.tablelog.core.message.HoldRequest;
 import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.service.TableService;
 import io.tablelog.core.state.StateTransition;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,11 +37,19 @@ final class Reservations {
 
   private record Timer(Key key, ReservedPredicate predicate, long endNanos, boolean exemptsGroups) {
     boolean coversCommit(LoadedCommit commit) {
-      if (exemptsGroups && commit.record().getEntry().getMembersCount() > 0) {
+      if (exemptsGroups && isGroupOrSmallCompaction(commit.record().getEntry())) {
         return false;
       }
       return (key.kind() != Kind.REWRITES || !commit.getFiles().removedLists().isEmpty())
           && (coversAddition(commit) || coversRemoval(commit));
+    }
+
+    /** The files of the groups that pass a reservation would pile up without their compaction. */
+    private static boolean isGroupOrSmallCompaction(Entry entry) {
+      DataChange change = entry.getData();
+      return entry.getMembersCount() > 0
+          || (change.getKind() == DataChange.Kind.COMPACTION
+              && change.getAdded().getByteCount() <= TableService.MAX_EXEMPT_COMPACTION_BYTE_COUNT);
     }
 
     boolean coversRemoval(LoadedCommit commit) {

@@ -4,6 +4,7 @@ import io.tablelog.client.Change;
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
+import io.tablelog.core.service.TableService;
 import io.tablelog.planner.task.FileActions;
 import io.tablelog.planner.task.FileChange;
 import io.tablelog.planner.task.StatementPlan;
@@ -36,6 +37,7 @@ final class Backlog {
   private final Map<String, FileChange> changes = new HashMap<>();
   private boolean hasRewrites;
   private boolean hasUpserts;
+  private boolean hasMetGroup;
 
   private record AffectedFile(DataFile file, FileActions actions) {}
 
@@ -106,12 +108,18 @@ final class Backlog {
     return changes.isEmpty();
   }
 
-  /** Returns whether some of the work comes from commits other than appends and groups. */
+  /**
+   * Returns whether some of the work comes from commits other than appends and those of {@link
+   * #hasUpserts}.
+   */
   boolean hasRewrites() {
     return hasRewrites;
   }
 
-  /** Returns whether some of the work comes from groups that delete rows. */
+  /**
+   * Returns whether some of the work comes from groups that delete rows, or from small compactions
+   * beside them.
+   */
   boolean hasUpserts() {
     return hasUpserts;
   }
@@ -143,8 +151,14 @@ final class Backlog {
 
   private void recordCause(HistoryEntry entry) {
     if (entry.removed().fileCount() > 0) {
-      hasRewrites |= entry.members().isEmpty();
-      hasUpserts |= !entry.members().isEmpty();
+      hasMetGroup |= !entry.members().isEmpty();
+      boolean passesTurn =
+          !entry.members().isEmpty()
+              || (hasMetGroup
+                  && entry.kind() == HistoryEntry.Kind.COMPACTION
+                  && entry.added().byteCount() <= TableService.MAX_EXEMPT_COMPACTION_BYTE_COUNT);
+      hasRewrites |= !passesTurn;
+      hasUpserts |= passesTurn;
     }
   }
 

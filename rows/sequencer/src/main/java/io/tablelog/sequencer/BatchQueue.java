@@ -1,5 +1,6 @@
 package io.tablelog.sequencer;
 
+import com.google.common.collect.Lists;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.GroupedBatch;
 import java.util.ArrayDeque;
@@ -20,6 +21,11 @@ final class BatchQueue {
 
   void addBatch(WaitingBatch batch) {
     batches.add(batch);
+  }
+
+  /** Undoes the last {@link #takeGroup}, which returned {@code group}. */
+  void returnGroup(List<WaitingBatch> group) {
+    Lists.reverse(group).forEach(batches::push);
   }
 
   boolean isEmpty() {

@@ -65,6 +65,12 @@ final class GroupCommit implements AutoCloseable {
     transaction.setPreviewListener(context.index()::prefetchFiles);
   }
 
+  /** Must precede {@link #commitBatches}. */
+  void setMembers(List<WaitingBatch> batches) {
+    members.clear();
+    members.addAll(batches);
+  }
+
   /** Answers the reruns among the members, so that their rows are never written. */
   void completeDuplicates() {
     try {

@@ -22,6 +22,7 @@ import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.sequencer.index.KeyIndex;
 import io.tablelog.sequencer.index.KeySet;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -203,40 +204,63 @@ public final class Sequencer implements AutoCloseable {
    * commits, unless other writers would invalidate them.
    */
   private void commitGroups(List<WaitingBatch> firstGroup) {
-    CompletableFuture<Void> previousCommit = CompletableFuture.completedFuture(null);
-    GroupEdits previousEdits = GroupEdits.NONE;
+    CommitAttempts previous = CommitAttempts.createFinished();
     for (var next = firstGroup; !next.isEmpty(); next = takeGroup(LEASE_IDLE_TIMEOUT)) {
-      List<WaitingBatch> group = next;
+      List<WaitingBatch> group = new ArrayList<>(next);
       CompletableFuture<GroupCommit> prepared =
-          CompletableFuture.completedFuture(
-                  previousCommit.isDone() ? GroupEdits.NONE : previousEdits)
-              .thenApply(pending -> prepareGroup(group, pending));
-      previousCommit.join();
-      CompletableFuture<GroupEdits> edits = new CompletableFuture<>();
-      previousCommit =
-          CompletableFuture.runAsync(() -> commitGroup(group, prepared, edits::complete), THREADS)
-              .whenComplete((unused, failure) -> edits.complete(GroupEdits.NONE))
-              .thenRun(transactions::openLeasesAhead);
-      previousEdits = edits.join();
+          CompletableFuture.completedFuture(previous)
+              .thenApply(attempts -> prepareGroup(group, attempts));
+      previous.awaitEnd();
+      CommitAttempts attempts = new CommitAttempts();
+      var unused =
+          CompletableFuture.runAsync(
+                  () -> commitGroup(group, prepared, attempts::recordAttempt), THREADS)
+              .thenRun(transactions::openLeasesAhead)
+              .whenComplete((result, failure) -> attempts.recordEnd());
       if (interleaving.isWriteExpected()) {
-        previousCommit.join();
+        attempts.awaitEnd();
+      } else {
+        attempts.awaitFirstAttempt();
       }
+      previous = attempts;
     }
-    previousCommit.join();
+    previous.awaitEnd();
   }
 
-  private GroupCommit prepareGroup(List<WaitingBatch> batches, GroupEdits pending) {
+  /**
+   * Uploads the files of {@code group} during each attempt of the {@code previous} commit. After a
+   * conflict of that commit, the group gets the batches that have arrived meanwhile.
+   */
+  private GroupCommit prepareGroup(List<WaitingBatch> group, CommitAttempts previous) {
     GroupCommit commit =
-        new GroupCommit(context, transactions.beginTransaction(), interleaving, batches);
+        new GroupCommit(context, transactions.beginTransaction(), interleaving, group);
     try {
       commit.completeDuplicates();
-      if (!pending.equals(GroupEdits.NONE)) {
-        commit.uploadAhead(pending);
+      previous.takeNextAttempt().ifPresent(commit::uploadAhead);
+      for (var redo = previous.takeNextAttempt();
+          redo.isPresent();
+          redo = previous.takeNextAttempt()) {
+        commit.setMembers(extendGroup(group));
+        commit.completeDuplicates();
+        commit.uploadAhead(redo.get());
       }
       return commit;
     } catch (Error failure) {
       commit.close();
       throw failure;
+    }
+  }
+
+  /** Moves the waiting batches that fit into {@code group}, and returns it. */
+  private List<WaitingBatch> extendGroup(List<WaitingBatch> group) {
+    monitor.enter();
+    try {
+      queue.returnGroup(group);
+      group.clear();
+      group.addAll(queue.takeGroup());
+      return group;
+    } finally {
+      monitor.leave();
     }
   }
 
@@ -277,7 +301,7 @@ public final class Sequencer implements AutoCloseable {
         batches = listUndecided(batches), prepared = null) {
       try (GroupCommit commit =
           prepared == null
-              ? prepareGroup(batches, GroupEdits.NONE)
+              ? prepareGroup(batches, CommitAttempts.createFinished())
               : Transfers.awaitResult(prepared)) {
         compactMarkers(commit.commitBatches(editsListener));
       } catch (RuntimeException | Error failure) {

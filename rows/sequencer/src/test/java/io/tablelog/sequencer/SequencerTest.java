@@ -345,7 +345,10 @@ final class SequencerTest {
               Predicates.alwaysTrue(), TableService.MAX_RESERVATION, /* delaysGroups= */ false)
           .join();
       commitChange(addUpsert(1, "b"));
+      commitChange(addUpsert(2, "b"));
+      compactFiles(CompactionScope.ALL);
 
+      assertThat(table.getSnapshot().getFileCount()).isOne();
       assertThat(table.getLeases().stream().flatMap(lease -> lease.reservations().stream()))
           .singleElement()
           .matches(turn -> turn.endTime().isAfter(table.getClock().instant()));
