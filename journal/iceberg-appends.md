@@ -25,3 +25,18 @@ while a copy of the request is paused on another server. It costs three batch re
 - An empty list of partition summaries in the view's manifest list made filtered scans fail with `ArrayIndexOutOfBoundsException`. The field is null, so that they fail on the manifest, whose name explains the error.
 
 Iceberg's Flink sink is refused, because it restores from ancestor snapshots that the write-only view lacks.
+
+## Load
+
+`testing/interop/AppendLoad.java` runs Iceberg 1.12's Java client, whose writers each append 1,000 rows every 10 s. It times `commit()`, which includes the client's loads and manifest uploads.
+The store was the simulator with the profile `s3-standard`. The store, servers, maintenance and clients shared three cores of a machine with a load average of 40 to 130, so the times are upper bounds. Each line is one run.
+
+| Writers | Servers | JIT | Committed | p50 / p99 |
+|---|---|---|---|---|
+| 300 | 1 | default | 3,599 of 3,600; one got status 500 for overload | 8.5 / 10.5 s |
+| 300 | 1 | default, with a profiler | 3,600 of 3,600 | 11.2 / 13.4 s |
+| 300 | 1 | C1 only | 3,000 of 3,000 | 10.3 / 12.7 s |
+| 60 | 2 | C1 only | 600 of 600 | 0.71 / 0.93 s |
+
+Every run ended with exactly the acknowledged rows. With 300 writers the three cores were saturated: in the third run the clients used 1.3 cores, the server 0.7, the store 0.3 and maintenance 0.2.
+So a p99 of 1 s for 300 writers has not been shown. Of the server's samples, 37% were in the S3 client, 9% built the view, and 9% checked the files.
