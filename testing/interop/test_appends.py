@@ -234,3 +234,40 @@ def test_sql_inserts_commit_once(request, warehouse, proxy, engine, prefix, arra
         with pytest.raises(RuntimeError, match="require-batch-id"):
             shell.run_sql(f"INSERT INTO {name} VALUES {format_values(0, array_template)}")
     check_batches(warehouse, engine, 4)
+
+
+def test_all_types_survive_each_client(warehouse, proxy, spark, spark_writer, trino_writer):
+    schema = """id bigint not null, flag boolean, ratio float, score double, price decimal(9,2),
+        total decimal(38,10), bytes binary, day date, instant timestamp, local_time timestamp_ntz,
+        point struct<x int, y string>, counts map<string, int>"""
+    warehouse.run_command("create", "typed", "--schema", schema)
+    warehouse.run_command("create", "derived", "--schema", schema, "--partition-by", "day(instant)")
+    partitioning = "day(instant), bucket(4, id), price"
+    warehouse.run_command("alter", "derived", "--partition-by", partitioning)
+    nulls = "(3" + ", NULL" * 11 + ")"
+    for table in "typed", "derived":
+        spark_writer.run_sql(
+            f"INSERT INTO manifests.default.{table} VALUES (1, true, -0.0F, double('NaN'), -1.28,"
+            " 0.0000000001, X'00ff', DATE '1900-01-01', TIMESTAMP '1969-12-31 23:59:59.000001',"
+            " TIMESTAMP_NTZ '2024-02-29 23:59:59.999999', struct(1, 'é'), map('a', 1))"
+        )
+        trino_writer.run_sql(
+            f"INSERT INTO {table} VALUES (2, true, REAL '-0.0', nan(), -1.28, 0.0000000001,"
+            " X'00ff', DATE '1900-01-01', TIMESTAMP '1969-12-31 23:59:59.000001 UTC',"
+            " TIMESTAMP '2024-02-29 23:59:59.999999', ROW(1, 'é'), MAP(ARRAY['a'], ARRAY[1])),"
+            f" {nulls}"
+        )
+    view = readers.open_catalog(proxy.uri).load_table(("default", "typed"))
+    view.append(warehouse.load_table("derived").scan().to_arrow())
+    for _ in range(2):
+        typed = warehouse.run_command("query", "SELECT * FROM typed ORDER BY id")
+        derived = warehouse.run_command("query", "SELECT * FROM derived ORDER BY id")
+        assert [row["id"] for row in derived] == [1, 2, 3]
+        assert derived[1] == derived[0] | {"id": 2}
+        assert None not in derived[0].values()
+        assert typed[::2] == typed[1::2] == derived
+        condition = "instant < TIMESTAMP '1970-01-01 00:00:00' AND id = 2 AND price = -1.28"
+        assert spark.run_sql(f"SELECT id FROM planned.default.derived WHERE {condition}") == [
+            {"id": 2}
+        ]
+        warehouse.run_command("compact", "typed")
