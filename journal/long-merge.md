@@ -2,7 +2,7 @@
 
 ## Problem
 
-The planner's state and its holds were designed for a merge of 50,000 files that runs for 40 minutes, but had been tried on hundreds of files for seconds. The [long merge scenario](../docs/reference/row-changes.md#a-long-merge) runs one.
+The planner's state and its holds were designed for a merge of 50,000 files that runs for 40 minutes, but had been tried on hundreds of files for seconds. The [long merge scenario](component-timings.md#a-long-merge) runs one.
 
 ## Design of the scenario
 

@@ -3,7 +3,7 @@
 **Problem.** Every process had a fixed list of servers. After all servers were replaced, running clients stayed in direct mode, at 55 GET/s each.
 
 **Decision.** A server lists its address in the warehouse's catalog, and repeats that check every 10 s. Clients and servers add the listed addresses to their configured ones.
-[operations.md](../docs/reference/operations.md#add-and-remove-servers) has the rules. The options below were rejected by reasoning, and not built.
+[operations.md](../docs/reference/operations.md#discovery) has the rules. The options below were rejected by reasoning, and not built.
 
 | Option | Why not |
 |---|---|

@@ -49,7 +49,7 @@ took 23 s on four threads, with no full collection.
 
 The roofline is a scan of the key columns. On four cores of a saturated host, plain DuckDB scans those of 10 million rows in about 0.12 s. A
 one-user delete takes about six times as long, and a 1% merge eleven times. In the profile, Zstandard has the most samples, and then the Bloom filter.
-[docs/reference/row-changes.md](../docs/reference/row-changes.md#timings) has the current figures. These steps were each measured on a merge of 2.2 million rows into 20 million:
+[docs/reference/row-changes.md](component-timings.md#row-changes) has the current figures. These steps were each measured on a merge of 2.2 million rows into 20 million:
 
 | Change | Java API | Command line |
 |---|---|---|

@@ -4,7 +4,7 @@
 
 [The first export](iceberg-export.md) belonged to one server and one lease. Appends went to manifests that spanned all streamed partitions, and only the hourly full export sorted them.
 At 5 million files, pyiceberg read 78 manifests and took 12 s after the files of 54 minutes. A restart made loads wait 16 to 19 s, and 200 scattered removals 15 s.
-Each server and each lease converted every deletion vector again. [docs/reference/iceberg.md](../docs/reference/iceberg.md#cost-at-5-million-files) has the current figures and their method.
+Each server and each lease converted every deletion vector again. [docs/reference/iceberg.md](component-timings.md#iceberg-loads-at-5-million-files) has the current figures and their method.
 
 ## Design
 

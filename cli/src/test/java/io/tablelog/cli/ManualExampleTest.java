@@ -17,39 +17,59 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 class ManualExampleTest {
   @Test
-  void runsShellExamplesOfCommandLineManual(@TempDir Path directory) throws Exception {
-    assertThat(runScript(Examples.readScript("docs/reference/cli.md"), directory))
-        .contains("Already committed as version 2", "sale", "Committed version 4", "0 problems");
+  void runsShellExamplesOfStartGuide(@TempDir Path directory) throws Exception {
+    assertThat(runGuide("start", directory))
+        .containsPattern("Oslo\\W+32.25\\W+Rome\\W+35.50")
+        .containsPattern(
+            "(?s)Already committed as version 2.*Undropped.*Already committed as version 2")
+        .contains("67.75", "Committed version 5: restored the rows of version 3")
+        .containsPattern("2\\W+Rome\\W+35.50")
+        .contains("day(seen)=2024-03-09, bucket(16, id)=4", "hour(seen)=2024-03-11-08")
+        .doesNotContain("2024-03-10")
+        .containsPattern("order_count\\W+Oslo\\W+2\\s*$");
   }
 
   @Test
-  void runsShellExamplesOfCleanupManual(@TempDir Path directory) throws Exception {
-    String script =
-        "export TABLELOG_WAREHOUSE=$PWD; tablelog create T --schema 'id int'\n"
-            + Examples.readScript("docs/reference/cleanup.md").replace("./tablelog", "tablelog")
-            + "tablelog describe T";
-
-    assertThat(runScript(script, directory)).containsPattern("retention\\W+30d");
+  void runsShellExamplesOfStreamGuide(@TempDir Path directory) throws Exception {
+    assertThat(runGuide("stream", directory))
+        .containsPattern("id_sum\\W+3\\W+6\\n")
+        .contains("The table refused the append", "replaced 3 files with 1 file");
   }
 
   @Test
-  void runsShellExampleOfUpsertGuide(@TempDir Path directory) throws Exception {
-    assertThat(
-            runScript(
-                "export TABLELOG_WAREHOUSE=$PWD/warehouse\n"
-                    + Examples.readScript("docs/reference/upserts.md"),
-                directory))
+  void runsShellExamplesOfUpsertGuide(@TempDir Path directory) throws Exception {
+    assertThat(runGuide("upsert", directory))
         .containsPattern("sport\\W+Oslo")
-        .doesNotContain("late", "Rome");
+        .containsPattern("7\\W+tablet")
+        .doesNotContain("late", "Rome", "phone");
+  }
+
+  @Test
+  void runsShellExamplesOfMergeGuide(@TempDir Path directory) throws Exception {
+    assertThat(runGuide("merge", directory)).contains("coffee 3.80, soup 6.60, tea 2.50");
+  }
+
+  @Test
+  void runsShellExamplesOfDashboardGuide(@TempDir Path directory) throws Exception {
+    assertThat(runGuide("dashboards", directory))
+        .containsPattern("(?s)day=2026-01-01.*day=2026-01-01")
+        .doesNotContain("day=2026-01-02");
+  }
+
+  @Test
+  void runsShellExamplesOfOperationGuide(@TempDir Path directory) throws Exception {
+    assertThat(runGuide("operate", directory))
+        .contains(
+            "run the purge again with --version",
+            "The deleted rows are erased",
+            "restored the rows of version 2",
+            "0 problems",
+            "no gap");
   }
 
   @Test
   void runsShellExampleOfChangeFeedGuide(@TempDir Path directory) throws Exception {
-    assertThat(
-            runScript(
-                "export TABLELOG_WAREHOUSE=$PWD/warehouse\n"
-                    + Examples.readScript("docs/reference/change-feed.md"),
-                directory))
+    assertThat(runGuide("change-feed", directory))
         .containsPattern(
             "1\\W+new\\W+update_preimage\\W+3.*\n\\W*1\\W+sale\\W+update_postimage\\W+3.*\n\\W*2\\W+new\\W+delete\\W+4")
         .doesNotContainPattern("insert\\W+2");
@@ -57,35 +77,16 @@ class ManualExampleTest {
 
   @Test
   void runsShellExampleOfBackupGuide(@TempDir Path directory) throws Exception {
-    assertThat(
-            runScript(
-                "export TABLELOG_WAREHOUSE=$PWD/warehouse\n"
-                    + Examples.readScript("docs/backup.md"),
-                directory))
+    assertThat(runGuide("backup", directory))
         .contains("Promoted table events at version 2", "Already committed as version 2")
         .containsPattern("(?m)^\\W*3\\W*$");
   }
 
   @Test
   void runsShellExampleOfRevertGuide(@TempDir Path directory) throws Exception {
-    assertThat(
-            runScript(
-                "export TABLELOG_WAREHOUSE=$PWD/warehouse\n"
-                    + Examples.readScript("docs/revert.md"),
-                directory))
+    assertThat(runGuide("revert", directory))
         .contains("reverted version 3 (writer tagger, batch 7)")
         .containsPattern("1\\W+new\\W+2\\W+new\\W+3\\W+later");
-  }
-
-  @Test
-  void runsShellExamplesOfPartitioningGuide(@TempDir Path directory) throws Exception {
-    assertThat(
-            runScript(
-                "export TABLELOG_WAREHOUSE=$PWD/warehouse\n"
-                    + Examples.readScript("docs/reference/partitioning.md"),
-                directory))
-        .contains("day(seen)=2024-03-09, bucket(16, id)=4", "hour(seen)=2024-03-11-08")
-        .doesNotContain("2024-03-10");
   }
 
   @Test
@@ -95,6 +96,9 @@ class ManualExampleTest {
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement()) {
       statement.execute("COPY (SELECT range AS id FROM range(731)) TO '" + file + "'");
+      Path partition = Files.createDirectories(directory.resolve("lake/visits/day=2026-01-01"));
+      statement.execute(
+          "COPY (SELECT range AS id FROM range(42)) TO '" + partition + "/0.parquet'");
     }
     Files.writeString(
         log.resolve("00000000000000000000.json"),
@@ -109,13 +113,10 @@ class ManualExampleTest {
                     .replace("'", "\\\""),
                 Files.size(file)));
 
-    assertThat(
-            runScript(
-                "export TABLELOG_WAREHOUSE=$PWD/warehouse\n"
-                    + Examples.readScript("docs/reference/migration.md"),
-                directory))
+    assertThat(runGuide("migrate", directory))
         .contains(
-            "added 1 and removed 0 files", "731", "nothing changed", "with 1 stream positions");
+            "added 1 and removed 0 files", "731", "nothing changed", "with 1 stream positions")
+        .containsPattern("2026-01-01\\W+42");
   }
 
   @Test
@@ -131,23 +132,15 @@ class ManualExampleTest {
         .containsPattern("(?m)^\\W*2\\W*$");
   }
 
+  private static String runGuide(String name, Path directory) throws Exception {
+    return runScript(Examples.readScript("docs/guides/" + name + ".md"), directory);
+  }
+
   private static String runScript(String examples, Path directory) throws Exception {
     return Examples.runScript(
         "tablelog() { \"${arguments[@]}\" \"$@\"; }\n" + examples,
         directory,
         Processes.buildJavaCommand(
             List.of("-XX:TieredStopAtLevel=1"), Main.class.getName(), List.of()));
-  }
-
-  @Test
-  void runsShellExampleOfCatalogGuide(@TempDir Path directory) throws Exception {
-    assertThat(
-            runScript(
-                "export TABLELOG_WAREHOUSE=$PWD/warehouse\n"
-                    + Examples.readScript("docs/reference/catalog.md"),
-                directory))
-        .contains("Already committed as version 2")
-        .containsPattern("Oslo\\W+2")
-        .doesNotContain("Rome");
   }
 }

@@ -218,7 +218,7 @@ class UpsertCommandTest {
     }
     assertThat(Files.readString(Path.of("src/test/java/io/tablelog/cli/UpsertCommandTest.java")))
         .containsIgnoringWhitespaces(
-            Iterables.getOnlyElement(Examples.readBlocks("docs/reference/upserts.md", "java")));
+            Iterables.getOnlyElement(Examples.readBlocks("docs/guides/upsert.md", "java")));
   }
 
   @Test

@@ -20,7 +20,7 @@ import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.sink.SinkConnector;
 import org.jspecify.annotations.Nullable;
 
-/** Writes topics to tables exactly once. See docs/kafka-connect.md. */
+/** Writes topics to tables exactly once. See docs/guides/kafka-connect.md. */
 public final class TablelogSinkConnector extends SinkConnector {
   private Map<String, String> properties = Map.of();
 

@@ -37,7 +37,7 @@ class RecordTest extends SinkFixture {
     createTable("debezium", "id bigint, name string");
     properties.keySet().removeAll(List.of("tablelog.table", "tablelog.mode"));
     Pattern.compile("\"(tablelog\\.[a-z.]+)\": \"(.*)\"")
-        .matcher(Files.readString(Path.of("../../docs/kafka-connect.md")))
+        .matcher(Files.readString(Path.of("../../docs/guides/kafka-connect.md")))
         .results()
         .forEach(setting -> properties.putIfAbsent(setting.group(1), setting.group(2)));
     for (int id = 1; id <= 4; id++) {

@@ -189,7 +189,7 @@ class ChangeFeedTest extends StreamFixture {
 
   @Test
   void runsExamplesOfGuide() throws Exception {
-    String page = "docs/spark-change-feed.md";
+    String page = "docs/guides/change-feed.md";
     runSql(Examples.readBlocks(page, "sql").get(0).strip().split(";"));
     replicateTags();
     runSql(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import io.tablelog.testing.Examples;
 import java.io.File;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** Runs the examples of the Spark guides on the shaded jar. */
 class GuideIT extends SparkFixture {
-  private static final String PAGE = "docs/reference/spark.md";
+  private static final String START_PAGE = "docs/guides/start.md";
   private static final String STREAMING_PAGE = "docs/reference/spark-streaming.md";
 
   /**
@@ -27,14 +28,27 @@ class GuideIT extends SparkFixture {
   @Test
   void submitsWithOptionsOfShellExample() throws Exception {
     submitStatements(
-        "CREATE TABLE lake.default.t AS SELECT id FROM range(100)", Examples.readScript(PAGE));
+        "CREATE TABLE lake.default.t AS SELECT id FROM range(100)", readShellExample());
   }
 
   @Test
   void readsAfterAddJar() throws Exception {
     runSql("CREATE TABLE t AS SELECT id FROM range(100)");
     String jar = "spark/target/tablelog-spark.jar";
-    submitStatements("ADD JAR " + jar, Examples.readScript(PAGE).replace("--jars " + jar, ""));
+    submitStatements("ADD JAR " + jar, readShellExample().replace("--jars " + jar, ""));
+  }
+
+  /** Returns the command that starts Spark, without the build, which {@code .ci/run} executes. */
+  private static String readShellExample() throws IOException {
+    return Examples.readBlocks(START_PAGE, "bash").get(1).replaceFirst("^\\./mvnw .*\n", "");
+  }
+
+  private void runSqlExamples(String page) throws IOException {
+    for (String example : Examples.readBlocks(page, "sql")) {
+      for (String statement : example.strip().split(";")) {
+        spark.sql(statement).collectAsList();
+      }
+    }
   }
 
   private void submitStatements(String firstStatement, String example) throws Exception {
@@ -65,10 +79,7 @@ class GuideIT extends SparkFixture {
 
   @Test
   void runsUpsertExamples() throws Exception {
-    String page = "docs/reference/spark-upserts.md";
-    for (String example : Examples.readBlocks(page, "sql")) {
-      runSql(example.strip().split(";"));
-    }
+    runSql(Examples.readBlocks("docs/guides/upsert.md", "sql").get(0).strip().split(";"));
     String checkpointDirectory = directory.resolve("checkpoint").toString();
 
     spark
@@ -84,19 +95,18 @@ class GuideIT extends SparkFixture {
 
     assertThat(queryRows("SELECT * FROM users")).containsExactly("1,sport,Oslo,20");
     assertThat(Files.readString(Path.of("src/test/java/io/tablelog/spark/GuideIT.java")))
-        .containsIgnoringWhitespaces(Examples.readBlocks(page, "java").toArray(String[]::new));
+        .containsIgnoringWhitespaces(
+            Examples.readBlocks("docs/reference/upserts.md", "java").toArray(String[]::new));
   }
 
   @Test
   void runsExamples() throws Exception {
     runSql("RESET spark.sql.defaultCatalog");
-    for (String page : List.of(PAGE, STREAMING_PAGE)) {
-      for (String example : Examples.readBlocks(page, "sql")) {
-        for (String statement : example.strip().split(";")) {
-          spark.sql(statement).collectAsList();
-        }
-      }
-    }
+    runSqlExamples(START_PAGE);
+    runSqlExamples("docs/guides/merge.md");
+    assertThat(queryRows("SELECT user_id, tag FROM tags ORDER BY user_id"))
+        .containsExactly("2,loyal", "3,NEW");
+    runSqlExamples("docs/reference/spark.md");
     String checkpointDirectory = directory.resolve("checkpoint").toString();
     spark
         .readStream()
@@ -108,7 +118,7 @@ class GuideIT extends SparkFixture {
         .awaitTermination();
 
     assertThat(queryRows("SELECT user_id, tag FROM tags_copy ORDER BY user_id"))
-        .containsExactly("2,loyal", "3,NEW");
+        .containsExactly("2,loyal", "3,new");
     assertThat(Files.readString(Path.of("src/test/java/io/tablelog/spark/GuideIT.java")))
         .containsIgnoringWhitespaces(
             Examples.readBlocks(STREAMING_PAGE, "java").toArray(String[]::new));

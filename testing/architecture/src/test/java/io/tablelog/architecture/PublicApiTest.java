@@ -49,6 +49,8 @@ class PublicApiTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "guides/stream",
+        "guides/upsert",
         "reference/cleanup",
         "reference/conditions",
         "flink",

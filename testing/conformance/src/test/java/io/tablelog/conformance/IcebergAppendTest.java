@@ -52,7 +52,7 @@ class IcebergAppendTest extends IcebergAppendFixture {
     table.alterTable(SchemaChange.setProperty("require-batch-id", "true"));
     for (int attempt = 0; attempt < 2; attempt++) {
       DataFile file = writeFile(1, "a");
-      // The example of docs/iceberg-appends.md.
+      // The example of docs/guides/iceberg-appends.md.
       view.newAppend()
           .appendFile(file)
           .set("tablelog.writer-id", "loader")
