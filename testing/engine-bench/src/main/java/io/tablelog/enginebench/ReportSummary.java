@@ -3,6 +3,7 @@ package io.tablelog.enginebench;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
+import io.tablelog.enginebench.worker.Sample;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -50,6 +51,15 @@ final class ReportSummary {
         .forEach(violation -> lines.add(formatMessage(violation)));
     report.errors().forEach((group, error) -> lines.add(formatMessage(group + ": " + error)));
     return Ascii.truncate(String.join("\n", lines), MAX_LENGTH, "...");
+  }
+
+  /** Returns the figures that are known before the check, which is slow after an overload. */
+  static String formatUnchecked(List<Sample> samples, ResourceUsage usage) {
+    List<String> lines = new ArrayList<>();
+    ScenarioReport.summarizeGroups(samples)
+        .forEach((group, summary) -> addLatencies(lines, group, summary));
+    addUsage(lines, usage);
+    return "Not checked yet: " + String.join("; ", lines);
   }
 
   private static void addLatencies(List<String> lines, String name, LatencySummary summary) {

@@ -42,6 +42,9 @@ record Scenario(
     LoadOptions options) {
   private static final String SAMPLES = "samples";
 
+  /** Spark compiles a statement for each day, which takes over a minute for 1,000 days. */
+  private static final int MAX_SPARK_LOADED_DAY_COUNT = 100;
+
   /** Runs this machine's jobs. Only the coordinator returns a report. */
   Optional<ScenarioReport> runScenario() throws IOException, InterruptedException {
     int processorCount = Runtime.getRuntime().availableProcessors();
@@ -52,7 +55,7 @@ record Scenario(
         createTable(table);
       }
       finishPhase("created");
-      table.loadDays(settings, machines::ownsItem);
+      loadTable(table);
       finishPhase("loaded");
       Optional<Measurements> measurements;
       try (Closer closer = Closer.create()) {
@@ -79,6 +82,21 @@ record Scenario(
       archive.createKeyedTable(deployment, table.name());
     } else {
       table.createTable();
+    }
+  }
+
+  private void loadTable(SparkTable table) throws IOException {
+    if (format instanceof PeerFormat || settings.dayCount() <= MAX_SPARK_LOADED_DAY_COUNT) {
+      table.loadDays(settings, machines::ownsItem);
+    } else if (machines.isCoordinator()) {
+      try (WorkerProcess loader =
+          new WorkerProcess(
+              Assignment.ofDayLoader(deployment, settings),
+              Role.WRITER.getClassPath(),
+              deployment.environment(),
+              Path.of(deployment.directory(), "loader"))) {
+        loader.waitUntilReady();
+      }
     }
   }
 
@@ -132,6 +150,7 @@ record Scenario(
     ResourceUsage usage = monitor.awaitUsage();
     publishSamples(workers);
     machines.gatherValues(SAMPLES, Sample[].class).forEach(part -> samples.addAll(List.of(part)));
+    System.err.println(ReportSummary.formatUnchecked(samples, usage));
     return Optional.of(new Measurements(start, samples, outages, usage));
   }
 

@@ -185,7 +185,7 @@ record ScenarioReport(
         .toList();
   }
 
-  private static Map<String, LatencySummary> summarizeGroups(List<Sample> samples) {
+  static Map<String, LatencySummary> summarizeGroups(List<Sample> samples) {
     return samples.stream()
         .collect(
             groupingBy(

@@ -1,11 +1,13 @@
 package io.tablelog.enginebench.worker;
 
+import com.google.common.collect.Lists;
 import io.tablelog.client.Table;
 import io.tablelog.data.DataEngine;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.enginebench.workload.Deployment;
 import io.tablelog.enginebench.workload.RowRange;
 import io.tablelog.enginebench.workload.Settings;
+import io.tablelog.enginebench.workload.SourceRow;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -15,7 +17,7 @@ import java.util.stream.IntStream;
 
 /** Appends one file to each day through the Java API, for more days than Spark loads quickly. */
 record DayLoader(Deployment deployment, Settings settings) {
-  private static final int THREAD_COUNT = 128;
+  private static final int THREAD_COUNT = 64;
 
   /** Loads the table, and returns no task. */
   List<Consumer<Recorder>> loadDays() {
@@ -30,11 +32,9 @@ record DayLoader(Deployment deployment, Settings settings) {
   }
 
   private void loadDay(DataEngine engine, Table table, int day) {
+    List<SourceRow> rows = RowRange.ofLoadedDay(settings, day).listRows();
     engine
-        .appendRows(
-            table,
-            RowSource.ofRows(
-                JavaWriters.createRows(RowRange.ofLoadedDay(settings, day).listRows())))
+        .appendRows(table, RowSource.ofRows(Lists.transform(rows, SourceRow::createValues)))
         .commitWithoutBatchId();
   }
 }
