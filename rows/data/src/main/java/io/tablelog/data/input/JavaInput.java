@@ -82,7 +82,8 @@ record JavaInput(String name, Schema schema, List<String> columnNames, Iterable<
           && ValueRules.isCommonTimestamp(instant.getEpochSecond(), instant.getNano());
     }
     return (type == PrimitiveType.BIGINT && object instanceof Long)
-        || (type == PrimitiveType.INT && object instanceof Integer);
+        || (type == PrimitiveType.INT && object instanceof Integer)
+        || (type == PrimitiveType.DOUBLE && object instanceof Double);
   }
 
   private static @Nullable Object convertFloatingPoint(Type type, Number number) {

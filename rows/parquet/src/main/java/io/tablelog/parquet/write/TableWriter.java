@@ -41,7 +41,13 @@ import org.jspecify.annotations.Nullable;
  * the table cannot hold causes an {@link IllegalArgumentException}, possibly in a later call.
  */
 public final class TableWriter implements AutoCloseable {
-  private static final int MAX_UPLOAD_COUNT = 32;
+  /** A batch of late rows has a tiny file for each of hundreds of partitions. */
+  private static final int MAX_UPLOAD_COUNT = 256;
+
+  /** The limit once the finished files exceed {@link #MAX_TINY_FILES_BYTE_COUNT}. */
+  private static final int MAX_LARGE_UPLOAD_COUNT = 32;
+
+  private static final int MAX_TINY_FILES_BYTE_COUNT = 16 << 20;
   private static final int MAX_PENDING_BYTE_COUNT = 1 << 20;
   private static final int SIZE_CHECK_ROW_COUNT = 8;
   private static final int MAX_EXPECTED_COMPRESSION_RATIO = 4;
@@ -72,6 +78,7 @@ public final class TableWriter implements AutoCloseable {
   private boolean sharesMemoryLimit;
   private long bufferedByteCount;
   private long metadataByteCount;
+  private long finishedByteCount;
 
   /** Creates a writer to a table's {@code store}, which must retry failed requests. */
   public TableWriter(
@@ -199,6 +206,7 @@ public final class TableWriter implements AutoCloseable {
     awaitUploads(0);
     List<DataFile> files = List.copyOf(finishedFiles);
     finishedFiles.clear();
+    finishedByteCount = 0;
     return files;
   }
 
@@ -324,13 +332,16 @@ public final class TableWriter implements AutoCloseable {
   }
 
   private void finishFile(Partition partition) throws IOException {
-    awaitUploads(MAX_UPLOAD_COUNT - 1);
+    awaitUploads(
+        (finishedByteCount <= MAX_TINY_FILES_BYTE_COUNT ? MAX_UPLOAD_COUNT : MAX_LARGE_UPLOAD_COUNT)
+            - 1);
     FileEncoder file = requireNonNull(openFiles.get(partition));
     countMemory(file, -1);
     FileContent content = file.writeFooter();
     String path = ExactFileNames.derivePath(allocatePath.get());
     DataFile description = file.describeFile(definition, path, partition);
     finishedFiles.add(description);
+    finishedByteCount += content.getByteCount();
     if (smallFileListener != null && content.isSmall()) {
       smallFileListener.accept(description, content.readBytes());
     }
