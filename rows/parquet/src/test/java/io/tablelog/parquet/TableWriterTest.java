@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TableWriterTest {
-  private static final int FILE_COUNT = 40;
+  private static final int FILE_COUNT = 300;
 
   @TempDir Path directory;
 

@@ -10,6 +10,7 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.batch.ColumnVector;
+import io.tablelog.parquet.batch.ParallelColumns;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.copy.RowOrder;
 import io.tablelog.parquet.read.DataFileReader;

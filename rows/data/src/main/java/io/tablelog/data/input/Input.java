@@ -24,6 +24,11 @@ public sealed interface Input {
 
   /** Rows that are parsed and converted in Java. */
   sealed interface Rows extends Input permits CsvInput, JsonLinesInput, JavaInput {
+    /** Returns whether reading leaves the other processors idle, whatever the thread count. */
+    default boolean readsOnOneThread() {
+      return false;
+    }
+
     /** Returns the columns of each row. */
     Schema schema();
 

@@ -25,6 +25,11 @@ record JavaInput(String name, Schema schema, List<String> columnNames, Iterable<
   }
 
   @Override
+  public boolean readsOnOneThread() {
+    return true;
+  }
+
+  @Override
   public Columns readRowsWithColumns(
       int threadCount, boolean allowsOmissions, BiConsumer<@Nullable Object[], int[]> sink) {
     try {

@@ -22,6 +22,7 @@ import io.tablelog.data.input.WriteLimits;
 import io.tablelog.data.staging.InputRows;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.TableJob;
+import io.tablelog.parquet.batch.ParallelColumns;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.TableWriter;
@@ -203,6 +204,12 @@ public final class AppendJob extends TableJob {
       writer.shareMemoryLimit();
       for (int index = 0; index < inputs.size(); index++) {
         Input.Rows rows = rowInputs.get(index);
+        // A small collection has one page for each column, and usually many concurrent writers.
+        if (rows.readsOnOneThread()
+            && database.getThreadCount() > 1
+            && !SourceInputs.isSmallCollection(source)) {
+          writer.setColumnLoop(ParallelColumns.LOOP);
+        }
         Input.Columns columns =
             rows.readRows(
                 database.getThreadCount(),

@@ -28,7 +28,7 @@ public final class Recorder {
 
   private static final Logger LOG = LoggerFactory.getLogger(Recorder.class);
   private static final Duration MAX_START_DELAY = Duration.ofSeconds(30);
-  private static final Duration PREPARATION_TIME = Duration.ofMillis(500);
+  private static final Duration PREPARATION_TIME = Duration.ofMillis(100);
   private static final Duration TIMER_INTERVAL = Duration.ofMillis(100);
 
   private final Instant start;

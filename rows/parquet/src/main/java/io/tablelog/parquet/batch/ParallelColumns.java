@@ -1,6 +1,5 @@
-package io.tablelog.sequencer;
+package io.tablelog.parquet.batch;
 
-import io.tablelog.parquet.batch.ColumnLoop;
 import io.tablelog.parquet.store.Transfers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,9 +9,9 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
-/** Spreads the columns of a group over the processors, because all of its batches wait for them. */
-final class ParallelColumns implements ColumnLoop {
-  static final ParallelColumns LOOP = new ParallelColumns();
+/** Spreads the columns over the processors, for rows whose commit a caller waits for. */
+public final class ParallelColumns implements ColumnLoop {
+  public static final ParallelColumns LOOP = new ParallelColumns();
 
   private static final int THREAD_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
 
