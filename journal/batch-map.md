@@ -39,7 +39,7 @@ The weak case is the second: each one-use writer costs about nine parallel 16 KB
 ## End to end
 
 `experiments/scale/run-batch-history` repeats the retries through the client, a server and the simulator, at
-78 million batches. [scale.md](../docs/scale.md#retries-of-old-batches) has the figures. Its table takes under ten minutes to
+78 million batches. [scale-runs.md](scale-runs.md#retries-of-old-batches) has the figures. Its table takes under ten minutes to
 write, because it bypasses the commit loop, where each one-use writer would cost a search of the runs.
 
 The first counter reported chains of up to 6 GETs, where the code allows 2. It counted a hedge as a later

@@ -112,4 +112,4 @@ measured. Against Amazon S3, each of about 30 connections also needs a TLS hands
 ## Earlier figures
 
 Before these changes, a plan took 0.59 to 0.77 s and an append 0.85 to 0.98 s after `kobalt.json`, on an 8-core machine of its own. On a log of a
-million objects, at a load average of 10, they took 0.84 to 1.19 s and 1.10 to 1.38 s. The figures in `docs/scale.md` are from a much busier host.
+million objects, at a load average of 10, they took 0.84 to 1.19 s and 1.10 to 1.38 s. The figures in `scale-runs.md` are from a much busier host.

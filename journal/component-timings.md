@@ -1,11 +1,11 @@
 # Timings of single components
 
-These figures were measured while each component was built, at different commits, before release 0.2.0. [The performance page](../docs/performance.md) has the current figures of the whole system.
+These figures were measured while each component was built, at different commits, before release 0.2.0. [The performance page](earlier-performance.md) has the current figures of the whole system.
 
 ## Writing data files
 
 These ranges are from three runs on three cores of a shared machine, with a load average of 60 to 120 and a local warehouse.
-`experiments/parquet/run JobTimings INSTALLATION` measures all but the first line, on rows of six columns. [performance.md](../docs/performance.md#writing-rows) has small appends.
+`experiments/parquet/run JobTimings INSTALLATION` measures all but the first line, on rows of six columns. [earlier-performance.md](earlier-performance.md#writing-rows) has small appends.
 
 | Job | Elapsed | Processor time |
 |---|---|---|
@@ -91,7 +91,7 @@ storage nodes with the `s3-standard` profile shared four cores.
 
 ## Holds
 
-The [engine benchmark](../docs/engine-benchmark.md) times holds on real machines, and a server exports their durations as `tablelog_hold_duration_seconds`. A hold is timed from its grant to the acknowledgement of the holder's commit.
+The [engine benchmark](../docs/benchmarks.md) times holds on real machines, and a server exports their durations as `tablelog_hold_duration_seconds`. A hold is timed from its grant to the acknowledgement of the holder's commit.
 
 These times are simulated, with the latencies of S3 Standard, two servers, 10 ms of computation in each round, and 30 conflicting appends a second, whose p99 is otherwise 185 ms.
 `testing/verification/run-holds.sh 1 2 30 N` prints them for a last round that writes N objects. Appends to other partitions kept a p99 of 180 to 191 ms.
@@ -156,7 +156,7 @@ Iceberg's. Iceberg answers `max` from its statistics; Tablelog's bounds may be i
 The large append is no faster than Iceberg's. The two counts were measured without the small job that now adds up
 their result. That job costs 13 to 33 ms on a local warehouse, so Iceberg may also be faster than the second column.
 
-Row changes are compared in the [engine benchmark](../docs/engine-benchmark.md#single-statements), where all three formats use deletion vectors.
+Row changes are compared in the [engine benchmark](engine-benchmark-runs.md#single-statements), where all three formats use deletion vectors.
 With 10 million rows on the store, a merge of 1% of the keys takes 1.9 s (Iceberg: 12.0 s), an upsert of 1,000 rows takes 0.75 s (7.0 s),
 and a delete of one user takes 0.66 s (1.4 s).
 

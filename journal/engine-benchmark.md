@@ -3,7 +3,7 @@
 ## The problem
 
 `tablelog bench` measures the log through the Java API. Users run SQL statements, streams and Iceberg clients, and its figures do not show
-whether those finish beside each other. The [engine benchmark](../docs/engine-benchmark.md) runs them together, with default settings, on
+whether those finish beside each other. The [engine benchmark](../docs/benchmarks.md) runs them together, with default settings, on
 100 million rows. That page has all figures and the hardware.
 
 On the previous release, `667468c`, all 5,346 appends committed, with a p99 of 2,027 ms. None of the 9 large merges, 18 `foreachBatch` merges
@@ -81,7 +81,7 @@ a Spark stream's `addBatch` hid the batches that queued behind a slow one, a Jav
 
 ### The first upsert runs
 
-We alternated `6a28fa52` and `c350f0b8` three times with the preset `upserts` on 20 million rows; [the manual](../docs/engine-benchmark.md#results-of-the-upsert-streams) has the figures.
+We alternated `6a28fa52` and `c350f0b8` three times with the preset `upserts` on 20 million rows; [the manual](engine-benchmark-runs.md#results-of-the-upsert-streams) has the figures.
 In the six runs, the virtual processors waited 1,391, 918, 683, 2, 943 and 324 s for the host, so only the fourth is undisturbed. Our timeout of 210 s ended the first two, and their output was lost.
 Their idle clusters may have kept running during the others.
 

@@ -28,7 +28,7 @@ The period key suggested the way out, because it has to copy the live files forw
 and no reader applies a redacted object at all. The copy, which we call the baseline, is checked against the log's digest and read back before its record is committed.
 
 Its price is that the baseline cannot be rebuilt from the log. It is as irreplaceable as any log object was before, except that a checkpoint can provide a new one, which a requested full sweep does.
-It has its own prefix, so that nobody deletes it along with checkpoints. A round on 5 million files takes 23 to 24 s of processor time and writes 720 MB; [performance.md](../docs/performance.md#erasure) has the runs.
+It has its own prefix, so that nobody deletes it along with checkpoints. A round on 5 million files takes 23 to 24 s of processor time and writes 720 MB; [earlier-performance.md](earlier-performance.md#erasure) has the runs.
 
 ## What else held values
 

@@ -63,7 +63,7 @@ all commits and plans. It then stays silent for 300 to 700 ms, repeatedly, and t
 
 In the last two runs the generator was seconds late throughout, also outside the faults. Two runs of `hot-partitions.json` with that
 build collapsed as well, the second while the host ran out of memory. With 10 cores and free memory, three runs of `failover.json` and one of
-`hot-partitions.json` at `4fee845` held; docs/performance.md has them.
+`hot-partitions.json` at `4fee845` held; earlier-performance.md has them.
 The remaining bottleneck is processor time on a cold server.
 
 ### A server that is cut off from storage

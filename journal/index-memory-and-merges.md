@@ -3,7 +3,7 @@
 ## Problem
 
 [Statistics by column](statistics-by-column.md#what-is-missed) left a server at 119 to 128 bytes per file against a target of 100. Merges of 50,000 files were 12% slower than at `667468c`, and took 1.35 s
-with 30 columns. The slowest plan took 1.8 s instead of 0.24. [scale.md](../docs/scale.md#wide-tables) has the final runs.
+with 30 columns. The slowest plan took 1.8 s instead of 0.24. [scale-runs.md](scale-runs.md#wide-tables) has the final runs.
 
 ## Memory
 

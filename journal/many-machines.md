@@ -1,6 +1,6 @@
 # Runs on many machines
 
-The figures are in docs/clusters.md. This entry records what the runs changed.
+The figures are in cluster-runs.md. This entry records what the runs changed.
 
 - The first fault run broke no promise, but tested less than intended: when all storage lost power,
   the benchmark's bulk file creation failed once, and that restarted all 20 merges, so none committed
@@ -23,7 +23,7 @@ The figures are in docs/clusters.md. This entry records what the runs changed.
 
 ## The fault sequence, three times
 
-The slowest append in seconds, in the order of the table in docs/clusters.md. No run broke a promise.
+The slowest append in seconds, in the order of the table in cluster-runs.md. No run broke a promise.
 
 | Commit | Servers cut off | Cut off from storage | Replies lost | One-way | Clocks | Storage power loss | Server power loss | Full disk | Replaced |
 |---|---|---|---|---|---|---|---|---|---|

@@ -71,7 +71,7 @@ So the old commit meets the target too when nothing disturbs it, and the CPU gai
 other work, and the longer collections are unexplained. With growing heaps on 3 + 5 cores of the shared host, `d92bc89` collapsed in four
 runs of four. The new code finished every plan in three of three, with p99 of 54 ms, 2.7 s and 23 s.
 
-The overload runs are in [performance.md](../docs/performance.md#plans-under-overload).
+The overload runs are in [earlier-performance.md](earlier-performance.md#plans-under-overload).
 
 ## No plan cache
 

@@ -29,7 +29,7 @@ whose statistics are all selected has the omission marker only if it comes from 
 
 ## Results
 
-[performance.md](../docs/performance.md#plans) has the runs. They compare whole commits, so the gain of the difference is not separated from that of [the other index changes](index-memory-and-merges.md).
+[earlier-performance.md](earlier-performance.md#plans) has the runs. They compare whole commits, so the gain of the difference is not separated from that of [the other index changes](index-memory-and-merges.md).
 On the dedicated machine, `667468c` fell behind in only one run of three. On a slower 8-core machine with a profiler attached, one run each gave a p99 of 2,098 against 191 ms for large plans,
 601 against 166 for small ones, and 716 against 227 for appends. The generator's dashboards share four catalogs, so they refresh each base more often than separate processes would.
 

@@ -41,7 +41,7 @@ authentication scheme 7% and the endpoint rules 2%. The lower bound is the handw
 | The third of those threads alone (`SdkInitializer`) | With the archive, a cold plan takes 0.88 s instead of 0.94 s, and an append 1.05 s instead of 1.19 s (medians of nine alternating runs). On a noisier four-core machine, seven runs showed no gain. |
 
 So a request costs about twice the processor time that it did, and that was not won back. In a profile of `kobalt.json` it adds 17% to the servers' time, mostly for head probes.
-What remains is to send fewer requests. [The cold start](../docs/scale.md#cold-start) is 0.1 to 0.2 s slower with the archive, and without one about equal to Iceberg's on the same client.
+What remains is to send fewer requests. [The cold start](scale-runs.md#cold-start) is 0.1 to 0.2 s slower with the archive, and without one about equal to Iceberg's on the same client.
 
 ## What the SDK does not do
 

@@ -47,7 +47,7 @@ Summed over three nodes, with `wrk` at saturation, a conditional PUT costs about
 
 The first run warmed up for 25 s, about 20 requests per node, and `s3-standard` medians were 71 and 38 ms: most code was still interpreted and most of the
 40,000 node pairs were not yet connected. After 120 s of warm-up they were within 3% of three nodes. `s3-express` stayed 30 to 70% above; its budget of
-2 to 10 ms is less than the scheduling delay of a machine at that load. The figures are in `docs/simulator.md`.
+2 to 10 ms is less than the scheduling delay of a machine at that load. The figures are in `simulator-runs.md`.
 
 ## The moment at which a write applies
 

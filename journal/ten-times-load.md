@@ -52,7 +52,7 @@ Before them, the 30,000 plans that queue during the 15 s outage kept both server
 
 ## Runs
 
-p50 / p99 in ms. [performance.md](../docs/performance.md#ten-times-the-load) has the final runs.
+p50 / p99 in ms. [earlier-performance.md](earlier-performance.md#ten-times-the-load) has the final runs.
 
 | Run | Workload | Generator | Append | Result |
 |---|---|---|---|---|

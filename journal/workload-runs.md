@@ -81,7 +81,7 @@ explains the low deleted shares.
 
 ### Peers
 
-`peers.json`, with the [configuration](../docs/benchmarks.md#peers) that favours the peers. Their 300 writers share a dedicated 8-core machine with the simulator.
+`peers.json`, with the [configuration](../docs/reference/workloads.md#peers) that favours the peers. Their 300 writers share a dedicated 8-core machine with the simulator.
 
 | | Tablelog `68355cb` (1 run) | Iceberg 1.12.0 (3 runs) | Delta Kernel 4.4.1 (3 runs) |
 |---|---|---|---|

@@ -180,7 +180,7 @@ public final class ClusterCommand implements CommandPlugin {
     @Parameters(
         paramLabel = "JSON",
         arity = "0..1",
-        description = "Replaces all faults; {} clears them. See docs/simulator.md for the fields.")
+        description = "Replaces all faults; {} clears them. See docs/reference/simulator.md.")
     private @Nullable String faultsJson;
 
     @Option(

@@ -47,12 +47,12 @@ For the next runs, the only server had one core and a 2.8 GB heap. Throughput is
 | `commit-overload-10x.json`: 60,000 writers offer 120,000/s | Commits/s | not run | 8,800 | 18,900 |
 | | Append p99 of another table (s) | not run | 4.7 | 19 |
 
-Throughput does not fall as the overload grows, and every append finished. A saturated core still [commits less](../journal/commit-capacity.md) than in the first release.
+Throughput does not fall as the overload grows, and every append finished. A saturated core still [commits less](commit-capacity.md) than in the first release.
 
 One 8-core server held 20,000 commits/s of `commit-ceiling.json`, with a p99 under 500 ms in 26 of 30 half seconds, and finished about 28,000 when offered more. That one run was stopped before its history check.
 
 With every process on one 8-core machine, `burst-many-tables.json` finishes all appends, the slowest in about a minute, and cleanup falls behind.
-[The journal](../journal/bug-log-burst-beside-many-tables.md) has the runs.
+[The journal](bug-log-burst-beside-many-tables.md) has the runs.
 
 ## Faults
 
@@ -72,7 +72,7 @@ this sequence of faults. All 9,000 batches and 40 merges committed, the one conf
 | One storage node replaced by an empty machine | 1.3 | 0.6 |
 
 While no server answers, the load generator's one process loads the file index for direct mode, which adds to the third and seventh
-rows. Only the servers' clocks were skewed. [The journal](../journal/many-machines.md) has two earlier runs.
+rows. Only the servers' clocks were skewed. [The journal](many-machines.md) has two earlier runs.
 
 ## Cluster size
 

@@ -1,4 +1,4 @@
-"""Draws the plots of docs/performance.md from the figures in docs/results. Needs matplotlib."""
+"""Draws the plots of journal/earlier-performance.md from the files beside it. Needs matplotlib."""
 
 import csv
 import json
@@ -6,9 +6,8 @@ from pathlib import Path
 
 import matplotlib.pyplot as plt
 
-DOCS_DIRECTORY = Path(__file__).resolve().parents[2] / "docs"
-RESULTS_DIRECTORY = DOCS_DIRECTORY / "results"
-WORKLOADS_DIRECTORY = DOCS_DIRECTORY.parent / "testing/workloads"
+RESULTS_DIRECTORY = Path(__file__).resolve().parent
+WORKLOADS_DIRECTORY = RESULTS_DIRECTORY.parents[1] / "testing/workloads"
 
 
 def read_results(name):
@@ -35,7 +34,7 @@ def plot_load():
     plot_ladder(plan_axes, "plan-ladder", "linearizable", "C0")
     plot_ladder(plan_axes, "plan-ladder", "staleness 1 s", "C2")
     plan_axes.set(xlabel="offered plans/s", title="One-partition plans on one server")
-    figure.savefig(DOCS_DIRECTORY / "latency-by-load.png", dpi=90)
+    figure.savefig(RESULTS_DIRECTORY / "latency-by-load.png", dpi=90)
 
 
 def plot_failover():
@@ -48,7 +47,7 @@ def plot_failover():
         axes.text(fault["start_s"], 0.95, label, fontsize=8, transform=axes.get_xaxis_transform())
     axes.set(xlabel="scheduled time (s)", ylabel="append latency (ms)", ylim=(0, 500))
     axes.set_title("Slowest append per half second, to 10 ms, at 300 commits/s")
-    figure.savefig(DOCS_DIRECTORY / "failover.png", dpi=90)
+    figure.savefig(RESULTS_DIRECTORY / "failover.png", dpi=90)
 
 
 if __name__ == "__main__":

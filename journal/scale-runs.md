@@ -1,58 +1,6 @@
-# Scale
+# Runs at three table sizes
 
-No commit or one-partition plan reads the whole table. This page explains how the file index achieves
-that, and what it costs at three table sizes. [The file index format](format/file-index.md) has the byte formats.
-
-## The file index
-
-The index is a set of immutable, sorted parts of about 16,000 files, plus the log entries since the last
-checkpoint. The checkpoint's manifest gives each part's key range and column bounds. A part stores [each column's statistics](reference/tables.md#statistics) apart from its files.
-
-| Operation | Reads |
-|---|---|
-| Append | No part |
-| Plan of some partitions | The parts that cover them, without statistics, in one round of parallel requests |
-| Plan by column statistics | The parts whose bounds may match, and then their statistics of that column. Each builds a search tree for that column on first use, at 5 bytes per file. |
-| Check that removed files are live | The parts that cover those files |
-
-Parts stay in one cache per process, as byte arrays with no object per file. A server's cache is half
-of its heap unless `--cache-size` sets it, and a direct client's is a quarter. Allow 45 bytes of
-cache per file, and 25 more for each column that plans filter on. A table of format version 1 needs 40, and 22 for each column that has statistics.
-
-- A smaller cache evicts the parts that were not used recently, and reads them again. Search trees keep
-  up to a third of the cache, so a search downloads only the parts that have a candidate file.
-- A part that the current checkpoint does not use leaves the cache once it is idle between two checkpoints.
-- Commits and plans of up to 64 parts download and decode their parts ahead of wider plans, merges and
-  preloads. While a search loads 5 million files into an empty cache on two cores, one-partition plans have
-  a p90 of 91 to 125 ms (`experiments/scale/ColdServerPlans.java`, three runs, `s3-standard`).
-
-## Repeated plans
-
-A catalog keeps the last result of each predicate, and names that result's version when it plans again. The server chooses the version of the new plan as it
-always does, and answers with the files that were added and removed in between. It finds them in an index of the recent changes by partition, so neither side's
-work grows with the size of the plan. Spark's queries use this too. Iceberg's REST protocol has no such form.
-
-A server keeps the changes of the last 64 checkpoints, up to 32 MiB for each table, in its cache. At 30 commits a second, that is five to nine minutes. It sends the whole plan instead in these cases:
-
-- The earlier result is older than those changes, or than the checkpoint from which the server started.
-- The earlier result is newer than the plan's version. That happens in time travel, and when handles of one catalog make stale reads from different servers.
-- Over 16,384 files of the plan's partitions have changed, or the difference exceeds a page, or the whole plan has fewer files than the difference.
-- A staged list with such changes has left the cache.
-
-## Checkpoints
-
-A checkpoint writes the files that changed since the last one, and merges some older parts.
-
-| Rule | Purpose |
-|---|---|
-| Four parts under 1 MiB of similar size become one. | Keeps the manifest small. |
-| Where four larger parts of one size tier overlap, that key range moves to the next tier. | Keeps the number of parts per partition logarithmic in the table's size. |
-| Where removals are an eighth of the bytes outside statistics, all tiers are merged. | Frees the memory and storage of removed files. |
-
-The last two rules spend a credit of 4 bytes per added byte and 8 per removed byte. A merge holds about
-128 MiB of input at a time, or an eighth of a smaller cache. Beyond its own credit, one checkpoint spends
-at most 64 MiB of saved credit on tiers, or 512 MiB on removals. A checkpoint that the number of log
-objects triggers waits until the tail has a sixth of the manifest's size.
+These measure [the file index](../docs/reference/scale.md) of earlier commits.
 
 ### Bytes written
 
@@ -69,18 +17,6 @@ merges add more to the log than to the checkpoints.
 | Then 50,000 objects of one commit each | 4.2 | 9.7 |
 | Largest checkpoint (MB) | 50 | 61 |
 | Final manifest (KB), and most parts that cover one key | 78, 10 | 769, 19 |
-
-### Recovery
-
-When a part is damaged, a process avoids every checkpoint that has it, and replays the log from an older
-checkpoint or from the start. Whenever the replayed entries take an eighth of the cache, at most 128 MiB,
-it moves them into a private checkpoint in an unlinked file under `java.io.tmpdir`. That needs no write
-access to the table. The next published checkpoint is then written in full.
-
-Allow 20 bytes of temporary disk per file and column, and at least 100 per file. Without that space, requests that need the recovery fail
-with an error that names the directory. With a heap of 256 MiB, a table of 5 million files and a million
-entries is rebuilt in 99 s and republished in 25 s more (`experiments/scale/Recovery.java`, one run at idle
-priority on a host with a load average near 77).
 
 ## Wide tables
 
@@ -110,9 +46,9 @@ The last two are commit `063edef`. The simulator of `667468c` was patched to the
 No run broke a promise, and each committed all 40 merges and compactions that should commit. Cleanup deleted all garbage. Latencies exclude
 the windows of injected faults; with one simulator node, its restart is an outage, which can fail a cleanup pass. The new process had all 8 cores.
 A table of 200 columns has statistics on 32 by default. At commit `9c45bd9`, its p99 latencies, merges and memory were within 7% of those with 30 columns, and its slowest plan took twice as long.
-The journal compares this layout with [a plain bound on the columns](../journal/statistics-by-column.md), and explains [the remaining costs](../journal/index-memory-and-merges.md).
+The journal compares this layout with [a plain bound on the columns](statistics-by-column.md), and explains [the remaining costs](index-memory-and-merges.md).
 
-[Iceberg readers](../journal/component-timings.md#iceberg-loads-at-5-million-files) has the cost of wide tables for the Iceberg catalog.
+[Iceberg readers](component-timings.md#iceberg-loads-at-5-million-files) has the cost of wide tables for the Iceberg catalog.
 
 ## Time and memory
 
@@ -184,21 +120,6 @@ product's checkpoint writer builds the batch runs, but the batches add no files 
 - The heap grows only by cached blocks of the batch runs, up to the cache's limit.
 - Times are from the `s3-standard` profile, with all processes on two cores. A hedged GET counts once.
 
-## Limits
-
-- A commit that restores files or gives them deletion vectors reads all the statistics of the parts that hold them, up to 12 MiB each.
-- Above about 35 columns with statistics, parts hold fewer files, so searches slow down: six times with 200.
-- The manifest has about 215 bytes per part, and each checkpoint rewrites it.
-- A search by statistics over all partitions visits every part whose bounds may match, at about 10 µs
-  for a part with two matches. Most of that is memory latency. If the parts with a match exceed the cache,
-  each search downloads them again, and an index over six times the cache gets no search trees.
-- Appends spread evenly over 400,000 partitions use all of the merge credit. Up to 28 parts then cover one
-  key at 50 million files, and a cold plan reads them all.
-- Outside the part cache, a server holds the entries since the last checkpoint, network buffers, and a
-  cache of log objects. That one fills over time to an eighth of `--cache-size`, at most 1 GiB.
-- Recovery from a part that all checkpoints share reads the whole log. Entries that commit meanwhile stay
-  on the heap until the repaired checkpoint is published.
-
 ## Cold start
 
 A new process with no server opens a table and plans one partition in four rounds of requests, or appends in six, at any size.
@@ -218,5 +139,5 @@ so compare the cells of one column.
 - The large table had seven runs on a four-core machine, and the small one nine runs on three cores of a busy host. Iceberg used the AWS SDK's S3 client on the small table, and
   the release's faster client on the large one.
 - An application can make its own archive: run it once with `-XX:ArchiveClassesAtExit=FILE`, and then with `-XX:SharedArchiveFile=FILE`.
-- Writers copy every 16 log objects into [a pack](format/protocol.md#reading), at one more PUT. Without the packs, an open takes one more round.
-- [The journal](../journal/cold-start.md) has the timeline and each change's gain.
+- Writers copy every 16 log objects into [a pack](../docs/format/protocol.md#reading), at one more PUT. Without the packs, an open takes one more round.
+- [The journal](cold-start.md) has the timeline and each change's gain.
