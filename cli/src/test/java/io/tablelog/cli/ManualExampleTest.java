@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ManualExampleTest {
   @Test
   void runsShellExamplesOfStartGuide(@TempDir Path directory) throws Exception {
-    assertThat(runGuide("start", directory))
+    assertThat(runGuideInOneJvm("start", directory))
         .containsPattern("Oslo\\W+32.25\\W+Rome\\W+35.50")
         .containsPattern(
             "(?s)Already committed as version 2.*Undropped.*Already committed as version 2")
@@ -31,14 +31,14 @@ class ManualExampleTest {
 
   @Test
   void runsShellExamplesOfStreamGuide(@TempDir Path directory) throws Exception {
-    assertThat(runGuide("stream", directory))
+    assertThat(runGuideInOneJvm("stream", directory))
         .containsPattern("id_sum\\W+3\\W+6\\n")
         .contains("The table refused the append", "replaced 3 files with 1 file");
   }
 
   @Test
   void runsShellExamplesOfUpsertGuide(@TempDir Path directory) throws Exception {
-    assertThat(runGuide("upsert", directory))
+    assertThat(runGuideInOneJvm("upsert", directory))
         .containsPattern("sport\\W+Oslo")
         .containsPattern("7\\W+tablet")
         .doesNotContain("late", "Rome", "phone");
@@ -46,19 +46,19 @@ class ManualExampleTest {
 
   @Test
   void runsShellExamplesOfMergeGuide(@TempDir Path directory) throws Exception {
-    assertThat(runGuide("merge", directory)).contains("coffee 3.80, soup 6.60, tea 2.50");
+    assertThat(runGuideInOneJvm("merge", directory)).contains("coffee 3.80, soup 6.60, tea 2.50");
   }
 
   @Test
   void runsShellExamplesOfDashboardGuide(@TempDir Path directory) throws Exception {
-    assertThat(runGuide("dashboards", directory))
+    assertThat(runGuideInOneJvm("dashboards", directory))
         .containsPattern("(?s)day=2026-01-01.*day=2026-01-01")
         .doesNotContain("day=2026-01-02");
   }
 
   @Test
   void runsShellExamplesOfOperationGuide(@TempDir Path directory) throws Exception {
-    assertThat(runGuide("operate", directory))
+    assertThat(runGuideInOneJvm("operate", directory))
         .contains(
             "run the purge again with --version",
             "The deleted rows are erased",
@@ -134,6 +134,16 @@ class ManualExampleTest {
 
   private static String runGuide(String name, Path directory) throws Exception {
     return runScript(Examples.readScript("docs/guides/" + name + ".md"), directory);
+  }
+
+  private static String runGuideInOneJvm(String name, Path directory) throws Exception {
+    return Examples.runScript(
+        "\"${arguments[@]}\"",
+        directory,
+        Processes.buildJavaCommand(
+            List.of("-XX:TieredStopAtLevel=1"),
+            ScriptRunner.class.getName(),
+            List.of(Examples.readScript("docs/guides/" + name + ".md"))));
   }
 
   private static String runScript(String examples, Path directory) throws Exception {
