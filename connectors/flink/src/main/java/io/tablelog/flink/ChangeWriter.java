@@ -16,12 +16,15 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.flink.types.Row;
 import org.apache.flink.types.RowKind;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,10 @@ final class ChangeWriter implements BatchWriter {
   private final TableDefinition definition;
   private final List<Field> columns;
   private final int[] keyIndexes;
+
+  /** The columns other than those of the key and the sequence column. */
+  private final int[] valueIndexes;
+
   private final ObjectStore store;
   private final Supplier<String> allocatePath;
   private final Consumer<RowBatch> rowListener;
@@ -60,6 +67,15 @@ final class ChangeWriter implements BatchWriter {
     this.definition = definition;
     this.columns = definition.getSchema().getFields();
     this.keyIndexes = ChangeRouter.listKeyIndexes(definition);
+    Set<Field> addressFields = new HashSet<>(definition.getKeyFields());
+    definition
+        .findPrimaryKey()
+        .flatMap(key -> key.findSequenceField(definition.getSchema()))
+        .ifPresent(addressFields::add);
+    this.valueIndexes =
+        IntStream.range(0, columns.size())
+            .filter(index -> !addressFields.contains(columns.get(index)))
+            .toArray();
     this.store = store;
     this.allocatePath = allocatePath;
     this.rowListener = rowListener;
@@ -87,7 +103,7 @@ final class ChangeWriter implements BatchWriter {
     if (kind == RowKind.UPDATE_BEFORE || !beforeImages.isEmpty()) {
       @Nullable Object[] beforeImage =
           kind == RowKind.UPDATE_BEFORE
-              ? beforeImages.put(extractKey(row), row)
+              ? beforeImages.put(extractKey(row), retainAddress(row))
               : beforeImages.remove(extractKey(row));
       if (beforeImage != null && kind != RowKind.UPDATE_AFTER) {
         builder.addDelete(beforeImage);
@@ -111,6 +127,14 @@ final class ChangeWriter implements BatchWriter {
           "An upsert lacks the required field '%s'",
           columns.get(index));
     }
+  }
+
+  /** Discards the values that a delete does not need. A source may emit many before-images. */
+  private @Nullable Object[] retainAddress(@Nullable Object[] row) {
+    for (int index : valueIndexes) {
+      row[index] = null;
+    }
+    return row;
   }
 
   private List<?> extractKey(@Nullable Object[] row) {

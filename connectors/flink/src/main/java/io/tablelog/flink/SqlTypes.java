@@ -33,7 +33,7 @@ final class SqlTypes {
     return field.nullable() ? type : type.notNull();
   }
 
-  private static DataType toSqlType(Type type) {
+  static DataType toSqlType(Type type) {
     if (type instanceof DecimalType decimal) {
       return DataTypes.DECIMAL(decimal.precision(), decimal.scale());
     } else if (type instanceof StructType struct) {

@@ -6,18 +6,23 @@ import io.grpc.Context;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import org.apache.flink.api.common.RuntimeExecutionMode;
 import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.configuration.ConfigOptions;
+import org.apache.flink.configuration.ExecutionOptions;
 import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.table.api.ValidationException;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
+import org.apache.flink.table.connector.source.DynamicTableSource;
 import org.apache.flink.table.factories.DynamicTableSinkFactory;
+import org.apache.flink.table.factories.DynamicTableSourceFactory;
 import org.apache.flink.table.factories.FactoryUtil;
 import org.apache.flink.table.types.DataType;
 import org.apache.flink.table.types.logical.RowType;
 
-/** The sink in Flink SQL: {@code 'connector' = 'tablelog'}. */
-public final class TablelogTableFactory implements DynamicTableSinkFactory {
+/** The sink and the source in Flink SQL: {@code 'connector' = 'tablelog'}. */
+public final class TablelogTableFactory
+    implements DynamicTableSinkFactory, DynamicTableSourceFactory {
   static final String IDENTIFIER = "tablelog";
 
   static final ConfigOption<String> WAREHOUSE =
@@ -42,6 +47,20 @@ public final class TablelogTableFactory implements DynamicTableSinkFactory {
       ConfigOptions.key("allow-non-restored-state").booleanType().defaultValue(false);
   private static final ConfigOption<Boolean> ALLOW_UNDONE_BATCHES =
       ConfigOptions.key("allow-undone-batches").booleanType().defaultValue(false);
+  private static final ConfigOption<Boolean> STREAMING =
+      ConfigOptions.key("streaming").booleanType().noDefaultValue();
+  private static final ConfigOption<Boolean> CHANGELOG =
+      ConfigOptions.key("changelog").booleanType().noDefaultValue();
+  private static final ConfigOption<Boolean> SKIP_CHANGE_COMMITS =
+      ConfigOptions.key("skip-change-commits").booleanType().defaultValue(false);
+  private static final ConfigOption<String> STARTING_VERSION =
+      ConfigOptions.key("starting-version").stringType().noDefaultValue();
+  private static final ConfigOption<Long> ENDING_VERSION =
+      ConfigOptions.key("ending-version").longType().noDefaultValue();
+  private static final ConfigOption<Duration> POLL_INTERVAL =
+      ConfigOptions.key("poll-interval")
+          .durationType()
+          .defaultValue(TablelogSource.DEFAULT_POLL_INTERVAL);
 
   /** The options that a catalog passes to all of its tables, beside {@link #WAREHOUSE}. */
   static final Set<ConfigOption<?>> CONNECTION_OPTIONS =
@@ -61,23 +80,81 @@ public final class TablelogTableFactory implements DynamicTableSinkFactory {
   public Set<ConfigOption<?>> optionalOptions() {
     return Sets.union(
         CONNECTION_OPTIONS,
-        Set.of(TABLE, UPSERT, WRITER_ID, ALLOW_NON_RESTORED_STATE, ALLOW_UNDONE_BATCHES));
+        Set.of(
+            TABLE,
+            UPSERT,
+            WRITER_ID,
+            ALLOW_NON_RESTORED_STATE,
+            ALLOW_UNDONE_BATCHES,
+            STREAMING,
+            CHANGELOG,
+            SKIP_CHANGE_COMMITS,
+            STARTING_VERSION,
+            ENDING_VERSION,
+            POLL_INTERVAL));
+  }
+
+  @Override
+  public DynamicTableSource createDynamicTableSource(Context context) {
+    ReadableConfig options = parseOptions(context);
+    boolean isStreaming =
+        options
+            .getOptional(STREAMING)
+            .orElse(
+                context.getConfiguration().get(ExecutionOptions.RUNTIME_MODE)
+                    != RuntimeExecutionMode.BATCH);
+    boolean readsCommits =
+        (isStreaming && options.getOptional(ENDING_VERSION).isEmpty())
+            || options.getOptional(STARTING_VERSION).isPresent();
+    boolean skipsChangeCommits = options.get(SKIP_CHANGE_COMMITS);
+    boolean hasKey = context.getPrimaryKeyIndexes().length > 0;
+    TablelogSource.Builder builder =
+        new TablelogSource.Builder(createBuilder(options, getTableName(context, options)))
+            .setStreaming(isStreaming)
+            .setChangelog(
+                options
+                    .getOptional(CHANGELOG)
+                    .orElse(hasKey && readsCommits && !skipsChangeCommits))
+            .setSkipChangeCommits(skipsChangeCommits)
+            .setPollInterval(options.get(POLL_INTERVAL));
+    options.getOptional(STARTING_VERSION).ifPresent(text -> applyStartingVersion(builder, text));
+    options.getOptional(ENDING_VERSION).ifPresent(builder::setEndingVersion);
+    return SqlSource.createSource(
+        builder.loadSettings(context.getConfiguration()),
+        (RowType) context.getPhysicalRowDataType().getLogicalType());
+  }
+
+  private static void applyStartingVersion(TablelogSource.Builder builder, String text) {
+    if (text.equalsIgnoreCase("latest")) {
+      builder.startAfterLatestVersion();
+    } else if (text.matches("[0-9]{1,18}")) {
+      builder.setStartingVersion(Long.parseLong(text));
+    } else {
+      throw new ValidationException(
+          "starting-version is '%s'; expected a version or latest".formatted(text));
+    }
+  }
+
+  private ReadableConfig parseOptions(Context context) {
+    FlinkVersions.checkRuntimeVersion();
+    FactoryUtil.TableFactoryHelper helper = FactoryUtil.createTableFactoryHelper(this, context);
+    helper.validate();
+    return helper.getOptions();
+  }
+
+  private static String getTableName(Context context, ReadableConfig options) {
+    return options.getOptional(TABLE).orElse(context.getObjectIdentifier().getObjectName());
   }
 
   @Override
   public DynamicTableSink createDynamicTableSink(Context context) {
-    FlinkVersions.checkRuntimeVersion();
-    FactoryUtil.TableFactoryHelper helper = FactoryUtil.createTableFactoryHelper(this, context);
-    helper.validate();
+    ReadableConfig options = parseOptions(context);
     if (isPlanningAtomicReplacement()) {
       throw new ValidationException(
           "The Tablelog sink cannot run REPLACE TABLE. Without atomicity, the statement would keep the former rows. Replace the table with Spark or the command line");
     }
-    ReadableConfig options = helper.getOptions();
-    String tableName =
-        options.getOptional(TABLE).orElse(context.getObjectIdentifier().getObjectName());
     TablelogSink.Builder builder =
-        createBuilder(options, tableName)
+        createBuilder(options, getTableName(context, options))
             .setUpsert(
                 options.getOptional(UPSERT).orElse(context.getPrimaryKeyIndexes().length > 0))
             .setAllowNonRestoredState(options.get(ALLOW_NON_RESTORED_STATE))

@@ -38,7 +38,10 @@ abstract class KeyedTableFixture extends FlinkFixture {
 
   /** Returns the live rows as in {@code [1, a, null]}. */
   static List<String> readRows(Table source) {
-    Snapshot snapshot = source.getSnapshot();
+    return readRows(source, source.getSnapshot());
+  }
+
+  static List<String> readRows(Table source, Snapshot snapshot) {
     List<String> rows = new ArrayList<>();
     try (FileStores stores = new FileStores(Map.of())) {
       new TableReader(snapshot.getDefinition(), source.getObjectStore(), stores)
@@ -49,6 +52,10 @@ abstract class KeyedTableFixture extends FlinkFixture {
               file -> file.readRows((row, position) -> rows.add(Arrays.deepToString(row))));
     }
     return rows;
+  }
+
+  TablelogSource.Builder createSource(String tableName) {
+    return TablelogSource.builder(getWarehouse(), tableName);
   }
 
   StreamTableEnvironment createSession(Map<String, String> settings) {

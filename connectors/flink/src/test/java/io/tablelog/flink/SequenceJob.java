@@ -90,6 +90,11 @@ final class SequenceJob {
     return new SequenceJob(environment.executeAsync(), PROGRESS_BY_JOB.get(jobKey));
   }
 
+  /** Starts a job that has a source of its own. */
+  static SequenceJob submitJob(StreamExecutionEnvironment environment) throws Exception {
+    return new SequenceJob(environment.executeAsync(), new Progress());
+  }
+
   static SequenceJob resumeJob(
       TablelogSink.Builder sink, Map<String, String> settings, String savepoint) throws Exception {
     Map<String, String> allSettings = new HashMap<>(settings);

@@ -34,6 +34,7 @@ final class PublicApi {
           "core.expression.Predicates",
           "data.DataEngine",
           "flink.TablelogSink",
+          "flink.TablelogSource",
           "maintenance.MaintenanceWorker",
           "maintenance.TableRepair",
           "migration.Migration",

@@ -1,0 +1,84 @@
+package io.tablelog.flink;
+
+import io.tablelog.client.Table;
+import io.tablelog.client.VersionUnavailableException;
+import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.TableDefinition;
+import java.io.Serializable;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The values of a {@link TablelogSource.Builder}, with the table as it was at submission.
+ *
+ * @param version the version that has {@code definition}
+ * @param columns the fields to read, with the nullability that the job expects
+ * @param fileFilter selects the files of the initial snapshot; the job itself filters their rows
+ * @param start the position of a job without state
+ */
+record SourceSettings(
+    TableConnection connection,
+    String tableReference,
+    long version,
+    TableDefinition definition,
+    List<Field> columns,
+    Predicate fileFilter,
+    SourcePosition start,
+    boolean skipsChangeCommits,
+    Duration pollInterval)
+    implements Serializable {
+  SourceSettings withColumns(List<Field> newColumns) {
+    return withScan(List.copyOf(newColumns), fileFilter);
+  }
+
+  SourceSettings withFileFilter(Predicate newFileFilter) {
+    return withScan(columns, newFileFilter);
+  }
+
+  private SourceSettings withScan(List<Field> newColumns, Predicate newFileFilter) {
+    return new SourceSettings(
+        connection,
+        tableReference,
+        version,
+        definition,
+        newColumns,
+        newFileFilter,
+        start,
+        skipsChangeCommits,
+        pollInterval);
+  }
+
+  boolean isChangelog() {
+    return start.isChangelog();
+  }
+
+  /** Returns a client that also reads the versions before an undrop. */
+  TableClient openTable() {
+    TableClient client =
+        TableClient.openTable(
+            connection, tableReference, start.tableId(), TableConnection.DEFAULT_OWNER);
+    try {
+      return new TableClient(client.catalog(), client.table().resumeReader(start.tableId(), 0));
+    } catch (RuntimeException e) {
+      client.close();
+      throw e;
+    }
+  }
+
+  /** Fails the job if {@code requiredVersion} has expired. */
+  void checkRetained(Table table, long requiredVersion) {
+    try {
+      var unused = table.getSnapshotAt(requiredVersion);
+    } catch (VersionUnavailableException e) {
+      throw createExpiryFailure(requiredVersion, e);
+    }
+  }
+
+  RuntimeException createExpiryFailure(long expiredVersion, VersionUnavailableException cause) {
+    return JobFailures.createPermanentFailure(
+        "The source's position has expired: %s no longer retains the rows of version %d. Start the job without state and with empty output, and raise the table's retention if jobs lag this far"
+            .formatted(connection, expiredVersion),
+        cause);
+  }
+}

@@ -1,0 +1,150 @@
+package io.tablelog.flink;
+
+import com.google.common.base.Throwables;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.apache.flink.api.connector.source.SourceEvent;
+import org.apache.flink.api.connector.source.SplitEnumerator;
+import org.apache.flink.api.connector.source.SplitEnumeratorContext;
+import org.apache.flink.api.connector.source.SupportsHandleExecutionAttemptSourceEvent;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns splits to idle readers. A split of a changelog goes only to the reader that has finished
+ * its predecessor, so that one subtask emits all changes in order, also after rescaling.
+ */
+final class TableEnumerator
+    implements SplitEnumerator<TableSplit, SourceState>, SupportsHandleExecutionAttemptSourceEvent {
+  /** Sent by a reader without work. {@code lastSplitNumber} is -1 if it has finished no split. */
+  record SplitRequest(long lastSplitNumber) implements SourceEvent {}
+
+  private final SourceSettings settings;
+  private final SplitEnumeratorContext<TableSplit> context;
+  private final NavigableMap<Long, TableSplit> pendingSplits = new TreeMap<>();
+
+  /** The number of the last split of each idle subtask, in the order of their requests. */
+  private final Map<Integer, Long> requests = new LinkedHashMap<>();
+
+  private SourcePosition position;
+  private long nextSplitNumber;
+  private boolean isPlanning;
+  private boolean isAtHead;
+
+  // Only the context's worker thread sets these.
+  private volatile @Nullable TableClient client;
+  private @Nullable SplitPlanner planner;
+
+  TableEnumerator(
+      SourceSettings settings, SplitEnumeratorContext<TableSplit> context, SourceState state) {
+    this.settings = settings;
+    this.context = context;
+    this.position = state.position();
+    this.nextSplitNumber = state.nextSplitNumber();
+    addPendingSplits(state.splits());
+  }
+
+  @Override
+  public void start() {
+    context.callAsync(
+        () -> true,
+        (unused, failure) -> {
+          isAtHead = false;
+          dispatchWork();
+        },
+        0,
+        settings.pollInterval().toMillis());
+  }
+
+  @Override
+  public void handleSourceEvent(int subtask, SourceEvent event) {
+    requests.merge(subtask, ((SplitRequest) event).lastSplitNumber(), Math::max);
+    dispatchWork();
+  }
+
+  @Override
+  public void handleSourceEvent(int subtask, int attemptNumber, SourceEvent event) {
+    handleSourceEvent(subtask, event);
+  }
+
+  @Override
+  public void handleSplitRequest(int subtask, @Nullable String hostname) {
+    throw new UnsupportedOperationException("Readers send a SplitRequest instead");
+  }
+
+  @Override
+  public void addReader(int subtask) {}
+
+  @Override
+  public void addSplitsBack(List<TableSplit> splits, int subtask) {
+    requests.remove(subtask);
+    addPendingSplits(splits);
+    dispatchWork();
+  }
+
+  private void addPendingSplits(List<TableSplit> splits) {
+    splits.forEach(split -> pendingSplits.put(split.number(), split));
+  }
+
+  private void dispatchWork() {
+    requests.keySet().retainAll(context.registeredReaders().keySet());
+    requests.entrySet().removeIf(request -> tryAssignSplit(request.getKey(), request.getValue()));
+    if (position.isAtEnd() && pendingSplits.isEmpty()) {
+      requests.keySet().forEach(context::signalNoMoreSplits);
+      requests.clear();
+    }
+    int queueSize = position.isChangelog() ? 1 : context.currentParallelism();
+    if (!isPlanning && !isAtHead && !position.isAtEnd() && pendingSplits.size() < queueSize) {
+      isPlanning = true;
+      SourcePosition start = position;
+      long splitNumber = nextSplitNumber;
+      context.callAsync(() -> loadPlanner().planRound(start, splitNumber), this::applyRound);
+    }
+  }
+
+  private boolean tryAssignSplit(int subtask, long lastSplitNumber) {
+    if (pendingSplits.isEmpty()
+        || (position.isChangelog() && pendingSplits.firstKey() != lastSplitNumber + 1)) {
+      return false;
+    }
+    context.assignSplit(pendingSplits.pollFirstEntry().getValue(), subtask);
+    return true;
+  }
+
+  /** The position advances only together with its splits, so no checkpoint lacks one of them. */
+  private void applyRound(SourceState round, @Nullable Throwable failure) {
+    if (failure != null) {
+      Throwables.throwIfUnchecked(failure);
+      throw new IllegalStateException("Cannot plan splits of " + settings.connection(), failure);
+    }
+    isPlanning = false;
+    isAtHead = round.position().equals(position);
+    position = round.position();
+    nextSplitNumber = round.nextSplitNumber();
+    addPendingSplits(round.splits());
+    dispatchWork();
+  }
+
+  private SplitPlanner loadPlanner() {
+    if (planner == null) {
+      TableClient opened = settings.openTable();
+      client = opened;
+      planner = new SplitPlanner(settings, opened.table(), SplitPlanner.DEFAULT_ROUND_FILE_COUNT);
+    }
+    return planner;
+  }
+
+  @Override
+  public SourceState snapshotState(long checkpointId) {
+    return new SourceState(position, nextSplitNumber, List.copyOf(pendingSplits.values()));
+  }
+
+  @Override
+  public void close() {
+    if (client != null) {
+      client.close();
+    }
+  }
+}

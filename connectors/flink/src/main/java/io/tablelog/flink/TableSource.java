@@ -1,0 +1,105 @@
+package io.tablelog.flink;
+
+import static io.tablelog.flink.JobFailures.createPermanentFailure;
+
+import io.tablelog.client.ResumeRefusedException;
+import java.io.Serializable;
+import java.util.List;
+import java.util.function.Function;
+import org.apache.flink.api.common.typeinfo.TypeInformation;
+import org.apache.flink.api.connector.source.Boundedness;
+import org.apache.flink.api.connector.source.Source;
+import org.apache.flink.api.connector.source.SourceReader;
+import org.apache.flink.api.connector.source.SourceReaderContext;
+import org.apache.flink.api.connector.source.SplitEnumerator;
+import org.apache.flink.api.connector.source.SplitEnumeratorContext;
+import org.apache.flink.api.java.typeutils.ResultTypeQueryable;
+import org.apache.flink.core.io.SimpleVersionedSerializer;
+import org.apache.flink.types.Row;
+
+/** The source of both APIs, which differ in the class of their records. */
+final class TableSource<T> implements Source<T, TableSplit, SourceState>, ResultTypeQueryable<T> {
+  private static final long serialVersionUID = 1;
+
+  /** Creates the conversion from rows to records in each subtask. */
+  interface ConverterFactory<T> extends Serializable {
+    Function<Row, T> createConverter(ClassLoader classLoader);
+  }
+
+  private final SourceSettings settings;
+  private final TypeInformation<T> recordType;
+  private final ConverterFactory<T> converterFactory;
+
+  TableSource(
+      SourceSettings settings,
+      TypeInformation<T> recordType,
+      ConverterFactory<T> converterFactory) {
+    this.settings = settings;
+    this.recordType = recordType;
+    this.converterFactory = converterFactory;
+  }
+
+  @Override
+  public Boundedness getBoundedness() {
+    return settings.start().isBounded() ? Boundedness.BOUNDED : Boundedness.CONTINUOUS_UNBOUNDED;
+  }
+
+  @Override
+  public TypeInformation<T> getProducedType() {
+    return recordType;
+  }
+
+  @Override
+  public SourceReader<T, TableSplit> createReader(SourceReaderContext context) {
+    return new TableSourceReader<>(
+        settings,
+        context,
+        converterFactory.createConverter(context.getUserCodeClassLoader().asClassLoader()));
+  }
+
+  @Override
+  public SplitEnumerator<TableSplit, SourceState> createEnumerator(
+      SplitEnumeratorContext<TableSplit> context) {
+    return new TableEnumerator(settings, context, new SourceState(settings.start(), 0, List.of()));
+  }
+
+  @Override
+  public SplitEnumerator<TableSplit, SourceState> restoreEnumerator(
+      SplitEnumeratorContext<TableSplit> context, SourceState state) {
+    SourcePosition stored = state.position();
+    if (stored.isChangelog() != settings.isChangelog()
+        || stored.isBounded() != settings.start().isBounded()) {
+      throw createPermanentFailure(
+          "The state of the source of %s was stored with changelog=%s and streaming=%s. Resume with these settings"
+              .formatted(settings.connection(), stored.isChangelog(), !stored.isBounded()));
+    }
+    String tableId = settings.start().tableId();
+    if (!stored.tableId().equals(tableId)) {
+      checkFormerIdentity(stored);
+    }
+    return new TableEnumerator(
+        settings,
+        context,
+        new SourceState(stored.withTableId(tableId), state.nextSplitNumber(), state.splits()));
+  }
+
+  /** Blocks, because no checkpoint may complete while restored splits could be another table's. */
+  private void checkFormerIdentity(SourcePosition stored) {
+    try (TableClient client = settings.openTable()) {
+      var unused = client.table().resumeReader(stored.tableId(), stored.version());
+    } catch (ResumeRefusedException e) {
+      throw createPermanentFailure(
+          "The source of %s cannot resume. %s".formatted(settings.connection(), e.getMessage()), e);
+    }
+  }
+
+  @Override
+  public SimpleVersionedSerializer<TableSplit> getSplitSerializer() {
+    return new TableSplit.Serializer();
+  }
+
+  @Override
+  public SimpleVersionedSerializer<SourceState> getEnumeratorCheckpointSerializer() {
+    return new SourceState.Serializer();
+  }
+}

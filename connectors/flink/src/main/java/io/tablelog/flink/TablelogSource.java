@@ -1,0 +1,178 @@
+package io.tablelog.flink;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import io.tablelog.client.Catalog;
+import io.tablelog.client.Snapshot;
+import io.tablelog.client.Table;
+import io.tablelog.core.expression.Predicates;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.apache.flink.api.connector.source.Source;
+import org.apache.flink.configuration.ReadableConfig;
+import org.apache.flink.types.Row;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a table's rows, and then those of later commits, each exactly once. Give the source a uid,
+ * which names its position in savepoints.
+ */
+public final class TablelogSource {
+  static final Duration DEFAULT_POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private TablelogSource() {}
+
+  /** Starts a source for a table in a directory or {@code s3://bucket/prefix}. */
+  public static Builder builder(String warehouse, String tableName) {
+    return new Builder(TablelogSink.builder(warehouse, tableName));
+  }
+
+  /** The settings of a source. Those that select versions apply only to a job without state. */
+  public static final class Builder {
+    private static final long LATEST_VERSION = -1;
+
+    /** Holds the settings of the connection, which are those of a sink. */
+    private final TablelogSink.Builder connectionSettings;
+
+    private boolean isStreaming = true;
+    private boolean isChangelog;
+    private boolean skipsChangeCommits;
+    private @Nullable Long startingVersion;
+    private @Nullable Long endingVersion;
+    private Duration pollInterval = DEFAULT_POLL_INTERVAL;
+
+    Builder(TablelogSink.Builder connectionSettings) {
+      this.connectionSettings = connectionSettings;
+    }
+
+    /** See {@link TablelogSink.Builder#setServers}. */
+    public Builder setServers(List<String> addresses) {
+      connectionSettings.setServers(addresses);
+      return this;
+    }
+
+    /** See {@link TablelogSink.Builder#setDirectFallback}. */
+    public Builder setDirectFallback(boolean enabled) {
+      connectionSettings.setDirectFallback(enabled);
+      return this;
+    }
+
+    /** See {@link TablelogSink.Builder#setEnvironment}. */
+    public Builder setEnvironment(Map<String, String> variables) {
+      connectionSettings.setEnvironment(variables);
+      return this;
+    }
+
+    /** Sets whether to follow the table, as by default, or to end at its version at submission. */
+    public Builder setStreaming(boolean enabled) {
+      isStreaming = enabled;
+      return this;
+    }
+
+    /**
+     * Sets whether to emit updates and deletes, from one subtask and in commit order. By default, a
+     * commit that changes rows fails the job.
+     */
+    public Builder setChangelog(boolean enabled) {
+      isChangelog = enabled;
+      return this;
+    }
+
+    /** Sets whether to ignore the whole of each commit that changes or deletes rows. */
+    public Builder setSkipChangeCommits(boolean enabled) {
+      skipsChangeCommits = enabled;
+      return this;
+    }
+
+    /** Starts with the commit of {@code version}, instead of the table's existing rows. */
+    public Builder setStartingVersion(long version) {
+      checkArgument(version >= 0, "startingVersion=%s must not be negative", version);
+      startingVersion = version;
+      return this;
+    }
+
+    /** Starts with the first commit after the submission, instead of the table's existing rows. */
+    public Builder startAfterLatestVersion() {
+      startingVersion = LATEST_VERSION;
+      return this;
+    }
+
+    /** Ends with {@code version}. Without a starting version, the source reads its rows. */
+    public Builder setEndingVersion(long version) {
+      endingVersion = version;
+      return this;
+    }
+
+    /** Sets how often an idle source looks for new commits. The default is one second. */
+    public Builder setPollInterval(Duration interval) {
+      checkArgument(interval.toMillis() > 0, "pollInterval=%s must be at least 1 ms", interval);
+      pollInterval = interval;
+      return this;
+    }
+
+    /**
+     * Reads the table's schema, which the job uses until it is submitted again.
+     *
+     * @param configuration the job's, as {@code environment.getConfiguration()} returns it
+     */
+    public Source<Row, ?, ?> build(ReadableConfig configuration) {
+      SourceSettings settings = loadSettings(configuration);
+      return new TableSource<>(
+          settings,
+          SourceRows.createRowTypeInfo(settings.columns()),
+          classLoader -> Function.identity());
+    }
+
+    SourceSettings loadSettings(ReadableConfig configuration) {
+      checkArgument(
+          !(isChangelog && skipsChangeCommits),
+          "skip-change-commits (setSkipChangeCommits) requires changelog=false");
+      TableConnection connection =
+          connectionSettings.setConfiguration(configuration).createConnection();
+      FileSystemSettings.checkNoAddedSecret(configuration, connection);
+      try (Catalog catalog = connection.openCatalog(TableConnection.DEFAULT_OWNER)) {
+        Table table = catalog.loadTable(connection.tableName());
+        Snapshot head = table.getSnapshot();
+        return new SourceSettings(
+            connection,
+            table.getReference(),
+            head.getVersion(),
+            head.getDefinition(),
+            head.getDefinition().getSchema().getFields(),
+            Predicates.alwaysTrue(),
+            resolveStart(table.getId(), head),
+            skipsChangeCommits,
+            pollInterval);
+      }
+    }
+
+    private SourcePosition resolveStart(String tableId, Snapshot head) {
+      long lastVersion = requireNonNullElse(endingVersion, head.getVersion());
+      checkArgument(
+          head.getIncarnation() <= lastVersion && lastVersion <= head.getVersion(),
+          "endingVersion=%s must be from %s to the table's newest version, %s",
+          lastVersion,
+          head.getIncarnation(),
+          head.getVersion());
+      long version =
+          startingVersion == null || startingVersion == LATEST_VERSION
+              ? lastVersion
+              : Math.max(startingVersion - 1, head.getIncarnation());
+      checkArgument(
+          version <= lastVersion,
+          "startingVersion=%s must not exceed the last version, %s, by more than 1",
+          startingVersion,
+          lastVersion);
+      return new SourcePosition(
+          tableId,
+          isChangelog,
+          version,
+          /* isInSnapshot= */ startingVersion == null,
+          /* lastFile= */ null,
+          isStreaming && endingVersion == null ? SourcePosition.UNBOUNDED : lastVersion);
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package io.tablelog.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.ImmutableList;
+import io.tablelog.client.Table;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.testing.Examples;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.table.api.TableEnvironment;
+import org.apache.flink.table.api.TableResult;
+import org.apache.flink.types.Row;
+import org.apache.flink.util.CloseableIterator;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("slow")
+class SourceTest extends KeyedTableFixture {
+  private static final Map<String, String> BATCH_MODE = Map.of("execution.runtime-mode", "BATCH");
+
+  private static List<String> runQuery(TableEnvironment session, String query) throws Exception {
+    try (CloseableIterator<Row> rows = session.executeSql(query).collect()) {
+      return ImmutableList.copyOf(rows).stream().map(Row::toString).toList();
+    }
+  }
+
+  private static List<Row> readSource(TablelogSource.Builder source, Map<String, String> settings)
+      throws Exception {
+    StreamExecutionEnvironment environment = createEnvironment(settings);
+    return environment
+        .fromSource(
+            source.build(environment.getConfiguration()), WatermarkStrategy.noWatermarks(), "rows")
+        .executeAndCollect(1000);
+  }
+
+  @Test
+  void readsEveryTypeInBothApis() throws Exception {
+    TableEnvironment session = createSession(BATCH_MODE);
+    String values =
+        """
+        SELECT TRUE b, 1 i, CAST(2 AS BIGINT) l, CAST(1.5 AS FLOAT) f, CAST(-2.5 AS DOUBLE) d,
+          CAST(1.25 AS DECIMAL(30, 2)) n, 'é' s, X'01FF' y, DATE '1969-12-31' dt,
+          TIMESTAMP '1969-12-31 23:59:59.123456' ntz, CAST(TO_TIMESTAMP_LTZ(-1, 3) AS TIMESTAMP_LTZ(6)) ts,
+          ARRAY[1, NULL] a, ARRAY[ARRAY[X'02']] aa, MAP['k', ARRAY[1.5]] m,
+          ARRAY[CAST(ROW(1, CAST(NULL AS STRING)) AS ROW<x INT, z STRING>)] r, CAST(NULL AS STRING) absent""";
+    session.executeSql("CREATE TABLE types AS " + values).await();
+    List<String> expected = runQuery(session, values);
+    assertThat(runQuery(session, "SELECT * FROM types")).isEqualTo(expected);
+    assertThat(readSource(createSource("types").setStreaming(false), Map.of()))
+        .extracting(Row::toString)
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void readsDeclaredFieldsByNameAndRefusesOtherTypes() throws Exception {
+    TableEnvironment session = createSession(BATCH_MODE);
+    session.executeSql("CREATE TABLE s (n BIGINT, r ROW<x INT, y INT, z INT>)");
+    session.executeSql("INSERT INTO s VALUES (CAST(NULL AS BIGINT), ROW(1, 2, 3))").await();
+    String declaration =
+        "CREATE TEMPORARY TABLE %s WITH ('connector' = 'tablelog', 'table' = 's', 'warehouse' = '"
+            + getWarehouse()
+            + "')";
+    session.executeSql(declaration.formatted("reordered (R ROW<z INT, x INT>, n BIGINT)"));
+    session.executeSql(declaration.formatted("narrow (n INT)"));
+    session.executeSql(declaration.formatted("required (n BIGINT NOT NULL)"));
+    assertThat(runQuery(session, "SELECT * FROM reordered")).containsExactly("+I[+I[3, 1], null]");
+    assertThatThrownBy(() -> runQuery(session, "SELECT * FROM narrow"))
+        .hasStackTraceContaining("Field 'n' is declared as INT; expected BIGINT");
+    assertThatThrownBy(() -> runQuery(session, "SELECT * FROM required"))
+        .hasStackTraceContaining("Field 'n' has a null");
+  }
+
+  @Test
+  void filtersRowsAndReadsOnlyFilesThatMayMatch() throws Exception {
+    Table numbers =
+        catalog.createTable("numbers", TableDefinition.parseText("x int, p string", "p"));
+    TableEnvironment session = createSession(BATCH_MODE);
+    session
+        .executeSql("INSERT INTO numbers VALUES (1, 'a'), (7, 'a'), (9, 'a'), (2, 'b'), (8, 'c')")
+        .await();
+    assertThat(runQuery(session, "SELECT COUNT(*) FROM numbers")).containsExactly("+I[5]");
+    assertThat(runQuery(session, "SELECT x FROM numbers WHERE p = 'c' OR MOD(x, 2) = 0"))
+        .containsExactlyInAnyOrder("+I[2]", "+I[8]");
+    for (DataFile file : numbers.getSnapshot().scanFiles(Predicates.equal("p", "b"))) {
+      Files.delete(Path.of(numbers.getLocation(file)));
+    }
+    assertThat(runQuery(session, "SELECT x FROM numbers WHERE x >= 7 AND x < 5000000000"))
+        .containsExactlyInAnyOrder("+I[7]", "+I[8]", "+I[9]");
+    assertThat(runQuery(session, "SELECT x FROM numbers WHERE p IN ('a', 'c') AND 8 > x"))
+        .containsExactlyInAnyOrder("+I[1]", "+I[7]");
+  }
+
+  @Test
+  void readsAVersionOrARangeOfCommits() throws Exception {
+    upsertRow(table, Map.of("id", 1, "tag", "a"));
+    long first = table.getSnapshot().getVersion();
+    upsertRow(table, Map.of("id", 1, "tag", "b"));
+    upsertRow(table, Map.of("id", 2, "tag", "c"));
+    table.alterTable(SchemaChange.renameColumn("tag", "label"));
+    table.restoreVersion(first);
+    TableEnvironment session = createSession(Map.of());
+    String query = "SELECT id, label FROM t /*+ OPTIONS('streaming' = 'false', %s) */";
+    assertThat(runQuery(session, query.formatted("'ending-version' = '" + (first + 2) + "'")))
+        .containsExactlyInAnyOrder("+I[1, b]", "+I[2, c]");
+    assertThat(runQuery(session, query.formatted("'starting-version' = 'latest'"))).isEmpty();
+    assertThat(
+            runQuery(
+                session,
+                query.formatted("'starting-version' = '0', 'skip-change-commits' = 'true'")))
+        .containsExactlyInAnyOrder("+I[1, a]", "+I[2, c]");
+    assertThatThrownBy(
+            () ->
+                runQuery(
+                    session, query.formatted("'starting-version' = '0', 'changelog' = 'false'")))
+        .hasStackTraceContaining("Version %d of".formatted(first + 1))
+        .hasStackTraceContaining("changes or deletes rows");
+    assertThatThrownBy(() -> runQuery(session, query.formatted("'starting-version' = '99'")))
+        .hasStackTraceContaining("startingVersion=99 must not exceed");
+    assertThat(
+            readSource(
+                createSource("t")
+                    .setChangelog(true)
+                    .setStartingVersion(0)
+                    .setEndingVersion(first + 2),
+                BATCH_MODE))
+        .extracting(Row::toString)
+        .containsExactly("+I[1, a, null]", "-U[1, a, null]", "+U[1, b, null]", "+I[2, c, null]");
+  }
+
+  @Test
+  void deletesAKeyThatAnUpdateVacates() throws Exception {
+    upsertRow(table, Map.of("id", 1, "tag", "a"));
+    upsertRow(table, Map.of("id", 2, "tag", "b"));
+    long version = table.getSnapshot().getVersion();
+    new TableChanges(table).incrementIds();
+    assertThat(
+            readSource(
+                createSource("t")
+                    .setChangelog(true)
+                    .setStartingVersion(version + 1)
+                    .setStreaming(false),
+                Map.of()))
+        .extracting(Row::toString)
+        .containsExactlyInAnyOrder(
+            "-D[1, a, null]", "-U[2, b, null]", "+U[2, a, null]", "+U[3, b, null]");
+  }
+
+  @Test
+  void runsTheExampleOfTheGuide() throws Exception {
+    TableEnvironment session = createSession(SequenceJob.FREQUENT_CHECKPOINTS);
+    TableResult result = null;
+    for (String statement :
+        Examples.readBlocks("docs/flink-source.md", "sql").get(0).strip().split(";")) {
+      result = session.executeSql(statement);
+    }
+    var job = result.getJobClient().orElseThrow().getJobExecutionResult();
+    Table users = catalog.loadTable("users");
+    Table counts = catalog.loadTable("users_by_city");
+    upsertRow(users, Map.of("id", 1, "city", "Oslo"));
+    upsertRow(users, Map.of("id", 2, "city", "Rome"));
+    waitUntil(() -> job.isDone() || readRows(counts).size() == 2);
+    upsertRow(users, Map.of("id", 2, "city", "Oslo"));
+    waitUntil(() -> job.isDone() || readRows(counts).size() == 1);
+    assertThat(job).isNotDone();
+    assertThat(readRows(counts)).containsExactly("[Oslo, 2]");
+  }
+}
