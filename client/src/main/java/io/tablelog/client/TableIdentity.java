@@ -78,6 +78,14 @@ public final class TableIdentity {
   }
 
   /**
+   * Returns whether {@code tableId} ended with a drop. Unlike after a promotion, the table then has
+   * every commit of that id.
+   */
+  public boolean wasDroppedAs(String tableId) {
+    return findFormer(tableId).filter(FormerIdentity::getWasDropped).isPresent();
+  }
+
+  /**
    * Checks that a sink may continue from state that it stored under {@code tableId}. Does no I/O if
    * that is the current id.
    *

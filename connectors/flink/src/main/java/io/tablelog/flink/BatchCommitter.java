@@ -10,6 +10,7 @@ import io.tablelog.client.Committed;
 import io.tablelog.client.CommittedBatch;
 import io.tablelog.client.DefinitionCheck;
 import io.tablelog.client.LeaseClosedException;
+import io.tablelog.client.ResumeRefusedException;
 import io.tablelog.client.Table;
 import io.tablelog.client.TablelogException;
 import io.tablelog.client.Transaction;
@@ -76,7 +77,7 @@ final class BatchCommitter implements Committer<PendingBatch> {
         continue;
       }
       PendingBatch batch = request.getCommittable();
-      StateRecovery.checkTableId(batch.tableId(), settings);
+      new StateRecovery(loadTable(), settings, submissionId).checkTableId(batch.tableId());
       try {
         if (batch.isFence()) {
           commitFence(batch);
@@ -94,7 +95,7 @@ final class BatchCommitter implements Committer<PendingBatch> {
                 batch.id(),
                 "The lease of its files closed while the job was down, so they may have been deleted. Replay the input from before this batch"),
             e);
-      } catch (IllegalArgumentException e) {
+      } catch (IllegalArgumentException | ResumeRefusedException e) {
         throw createPermanentFailure(describeFailure(batch.id(), e.getMessage()), e);
       }
     }
@@ -197,6 +198,11 @@ final class BatchCommitter implements Committer<PendingBatch> {
 
   private Committed sendCommit(PendingBatch batch, BatchId id) {
     FileList files = batch.content().files();
+    if (!batch.hasChanges()
+        && settings.isOtherTableId(batch.tableId())
+        && loadTable().findBatch(id).isEmpty()) {
+      return FileRecommit.commitCopies(loadTable(), batch.tableId(), files, id);
+    }
     return batch.hasChanges()
         ? new ChangeCommit(
                 loadTable(),

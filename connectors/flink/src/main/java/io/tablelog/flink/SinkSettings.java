@@ -38,6 +38,11 @@ record SinkSettings(
         upserts);
   }
 
+  /** State of version 1 has an empty id, which matches every table. */
+  boolean isOtherTableId(String storedTableId) {
+    return !storedTableId.isEmpty() && !storedTableId.equals(tableId);
+  }
+
   /** Returns whether the user has set another writer id than {@code storedWriterId}. */
   boolean replacesWriterId(String storedWriterId) {
     return writerId != null && !writerId.equals(storedWriterId);

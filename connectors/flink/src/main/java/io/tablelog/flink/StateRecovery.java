@@ -23,7 +23,7 @@ record StateRecovery(Table table, SinkSettings settings, RunId runId) {
               .formatted(settings.connection()));
     }
     if (restored != null) {
-      checkTableId(restored.tableId(), settings);
+      checkTableId(restored.tableId());
       // A restore of the table under a running job is deliberate, so a failover does not object.
       if (!restored.runId().equals(runId) && !settings.allowsUndoneBatches()) {
         checkNotUndone(restored.nextBatch());
@@ -40,8 +40,13 @@ record StateRecovery(Table table, SinkSettings settings, RunId runId) {
     return new SinkState(settings.tableId(), runId, previous.nextBatch(), abandonedLeaseIds);
   }
 
-  static void checkTableId(String storedTableId, SinkSettings settings) {
-    if (!storedTableId.isEmpty() && !storedTableId.equals(settings.tableId())) {
+  /**
+   * Accepts the id of the table, and those that it had before each undrop. A promotion may have
+   * lost batches, which the aggregator cannot distinguish from pending ones.
+   */
+  void checkTableId(String storedTableId) {
+    if (settings.isOtherTableId(storedTableId)
+        && !table.getIdentity().wasDroppedAs(storedTableId)) {
       throw createPermanentFailure(
           "The sink's state belongs to another table than %s, or to a dropped table of that name. Resume with the original table, or start without the sink's state"
               .formatted(settings.connection()));

@@ -155,6 +155,22 @@ class SourceTest extends KeyedTableFixture {
   }
 
   @Test
+  void copiesAChangelogInSql() throws Exception {
+    Table copy = createKeyedTable("copy");
+    TableChanges changes = new TableChanges(table);
+    changes.appendRows(0, 50, 7);
+    changes.incrementIds();
+    changes.compactFiles();
+    upsertRow(table, Map.of("id", 3, "city", "Oslo"));
+    changes.incrementIds();
+    createSession(Map.of("parallelism.default", "3"))
+        .executeSql(
+            "INSERT INTO `copy` SELECT * FROM t /*+ OPTIONS('streaming' = 'false', 'starting-version' = '0') */")
+        .await();
+    assertThat(readRows(copy)).hasSize(50).containsExactlyInAnyOrderElementsOf(readRows(table));
+  }
+
+  @Test
   void runsTheExampleOfTheGuide() throws Exception {
     TableEnvironment session = createSession(SequenceJob.FREQUENT_CHECKPOINTS);
     TableResult result = null;
