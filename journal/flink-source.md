@@ -12,3 +12,5 @@
 
 Flink SQL drops before-images on their way to a sink that has the same key and does not ask for them. The source therefore reads the keys of a commit's new rows first, and emits the old row of a vacated key as a delete.
 That costs a second read of the key columns.
+
+The first version checked restored state in `restoreEnumerator`. In one of four test runs the job neither failed nor read: Flink calls that method in the background while it creates the job. The check is now in the enumerator's `start`.

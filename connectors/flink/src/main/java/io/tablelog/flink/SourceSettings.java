@@ -1,5 +1,6 @@
 package io.tablelog.flink;
 
+import io.tablelog.client.ResumeRefusedException;
 import io.tablelog.client.Table;
 import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.core.expression.Predicate;
@@ -64,6 +65,24 @@ record SourceSettings(
       client.close();
       throw e;
     }
+  }
+
+  /** Returns {@code stored} with the table's current id, or fails a job that cannot continue it. */
+  SourcePosition resumePosition(SourcePosition stored) {
+    if (stored.isChangelog() != start.isChangelog() || stored.isBounded() != start.isBounded()) {
+      throw JobFailures.createPermanentFailure(
+          "The state of the source of %s was stored with changelog=%s and streaming=%s. Resume with these settings"
+              .formatted(connection, stored.isChangelog(), !stored.isBounded()));
+    }
+    if (!stored.tableId().equals(start.tableId())) {
+      try (TableClient client = openTable()) {
+        var unused = client.table().resumeReader(stored.tableId(), stored.version());
+      } catch (ResumeRefusedException e) {
+        throw JobFailures.createPermanentFailure(
+            "The source of %s cannot resume. %s".formatted(connection, e.getMessage()), e);
+      }
+    }
+    return stored.withTableId(start.tableId());
   }
 
   /** Fails the job if {@code requiredVersion} has expired. */

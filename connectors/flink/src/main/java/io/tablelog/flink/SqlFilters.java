@@ -6,6 +6,7 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -83,7 +84,9 @@ final class SqlFilters {
       case STRING -> literal.getValueAs(String.class).filter(text -> isEquality);
       case DATE -> literal.getValueAs(LocalDate.class);
       case TIMESTAMP_NTZ ->
-          literal.getValueAs(LocalDateTime.class).filter(time -> time.getNano() % 1000 == 0);
+          literal
+              .getValueAs(LocalDateTime.class)
+              .filter(time -> time.truncatedTo(ChronoUnit.MICROS).equals(time));
       case BOOLEAN, FLOAT, DOUBLE, BINARY, TIMESTAMP -> Optional.empty();
     };
   }

@@ -48,6 +48,8 @@ final class TableEnumerator
 
   @Override
   public void start() {
+    // Flink may lose a failure of restoreEnumerator. This thread takes no checkpoint meanwhile.
+    position = settings.resumePosition(position);
     context.callAsync(
         () -> true,
         (unused, failure) -> {

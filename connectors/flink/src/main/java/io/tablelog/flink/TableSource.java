@@ -1,8 +1,5 @@
 package io.tablelog.flink;
 
-import static io.tablelog.flink.JobFailures.createPermanentFailure;
-
-import io.tablelog.client.ResumeRefusedException;
 import java.io.Serializable;
 import java.util.List;
 import java.util.function.Function;
@@ -66,31 +63,7 @@ final class TableSource<T> implements Source<T, TableSplit, SourceState>, Result
   @Override
   public SplitEnumerator<TableSplit, SourceState> restoreEnumerator(
       SplitEnumeratorContext<TableSplit> context, SourceState state) {
-    SourcePosition stored = state.position();
-    if (stored.isChangelog() != settings.isChangelog()
-        || stored.isBounded() != settings.start().isBounded()) {
-      throw createPermanentFailure(
-          "The state of the source of %s was stored with changelog=%s and streaming=%s. Resume with these settings"
-              .formatted(settings.connection(), stored.isChangelog(), !stored.isBounded()));
-    }
-    String tableId = settings.start().tableId();
-    if (!stored.tableId().equals(tableId)) {
-      checkFormerIdentity(stored);
-    }
-    return new TableEnumerator(
-        settings,
-        context,
-        new SourceState(stored.withTableId(tableId), state.nextSplitNumber(), state.splits()));
-  }
-
-  /** Blocks, because no checkpoint may complete while restored splits could be another table's. */
-  private void checkFormerIdentity(SourcePosition stored) {
-    try (TableClient client = settings.openTable()) {
-      var unused = client.table().resumeReader(stored.tableId(), stored.version());
-    } catch (ResumeRefusedException e) {
-      throw createPermanentFailure(
-          "The source of %s cannot resume. %s".formatted(settings.connection(), e.getMessage()), e);
-    }
+    return new TableEnumerator(settings, context, state);
   }
 
   @Override
