@@ -30,6 +30,7 @@ final class TableEnumerator
 
   private SourcePosition position;
   private long nextSplitNumber;
+  private volatile boolean isRunning;
   private boolean isPlanning;
   private boolean isAtHead;
 
@@ -50,6 +51,7 @@ final class TableEnumerator
   public void start() {
     // Flink may lose a failure of restoreEnumerator. This thread takes no checkpoint meanwhile.
     position = settings.resumePosition(position);
+    isRunning = true;
     context.callAsync(
         () -> true,
         (unused, failure) -> {
@@ -91,6 +93,9 @@ final class TableEnumerator
   }
 
   private void dispatchWork() {
+    if (!isRunning) {
+      return;
+    }
     requests.keySet().retainAll(context.registeredReaders().keySet());
     requests.entrySet().removeIf(request -> tryAssignSplit(request.getKey(), request.getValue()));
     if (position.isAtEnd() && pendingSplits.isEmpty()) {
@@ -117,6 +122,9 @@ final class TableEnumerator
 
   /** The position advances only together with its splits, so no checkpoint lacks one of them. */
   private void applyRound(SourceState round, @Nullable Throwable failure) {
+    if (!isRunning) {
+      return;
+    }
     if (failure != null) {
       Throwables.throwIfUnchecked(failure);
       throw new IllegalStateException("Cannot plan splits of " + settings.connection(), failure);
@@ -133,6 +141,9 @@ final class TableEnumerator
     if (planner == null) {
       TableClient opened = settings.openTable();
       client = opened;
+      if (!isRunning) {
+        opened.close();
+      }
       planner = new SplitPlanner(settings, opened.table(), SplitPlanner.DEFAULT_ROUND_FILE_COUNT);
     }
     return planner;
@@ -145,6 +156,7 @@ final class TableEnumerator
 
   @Override
   public void close() {
+    isRunning = false;
     if (client != null) {
       client.close();
     }

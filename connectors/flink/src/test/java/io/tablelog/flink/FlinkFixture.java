@@ -7,6 +7,7 @@ import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.core.expression.Predicates;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -37,7 +38,13 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class FlinkFixture {
   private static MiniCluster cluster;
 
-  @TempDir Path directory;
+  /**
+   * Deleted only after the cluster has stopped. An earlier deletion could fail a source's
+   * enumerator while its job ends, upon which Flink restarts the tasks and exits its process.
+   */
+  @TempDir static Path classDirectory;
+
+  Path directory;
   Catalog catalog;
 
   @BeforeAll
@@ -59,7 +66,8 @@ abstract class FlinkFixture {
   }
 
   @BeforeEach
-  void openCatalog() {
+  void openCatalog() throws IOException {
+    directory = Files.createTempDirectory(classDirectory, "test");
     catalog = Catalog.openWarehouse(getWarehouse());
   }
 
