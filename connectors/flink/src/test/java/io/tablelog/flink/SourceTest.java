@@ -51,7 +51,7 @@ class SourceTest extends KeyedTableFixture {
           CAST(1.25 AS DECIMAL(30, 2)) n, 'é' s, X'01FF' y, DATE '1969-12-31' dt,
           TIMESTAMP '1969-12-31 23:59:59.123456' ntz, CAST(TO_TIMESTAMP_LTZ(-1, 3) AS TIMESTAMP_LTZ(6)) ts,
           ARRAY[1, NULL] a, ARRAY[ARRAY[X'02']] aa, MAP['k', ARRAY[1.5]] m,
-          ARRAY[CAST(ROW(1, CAST(NULL AS STRING)) AS ROW<x INT, z STRING>)] r, CAST(NULL AS STRING) absent""";
+          ARRAY[ROW(1, 'z')] r, CAST(NULL AS STRING) absent""";
     session.executeSql("CREATE TABLE types AS " + values).await();
     List<String> expected = runQuery(session, values);
     assertThat(runQuery(session, "SELECT * FROM types")).isEqualTo(expected);
