@@ -63,6 +63,21 @@ final class RevertTest extends WarehouseTest {
   }
 
   @Test
+  void revertsCommitsOnOneRowNewestFirst() {
+    long first = updateRow(1, 5);
+    long second = updateRow(1, 6);
+    assertThatThrownBy(() -> engine.revertVersion(table, first))
+        .isInstanceOf(CommitConflictException.class);
+    engine.revertVersion(table, second);
+    table.alterTable(SchemaChange.setPartitioning("bucket(2, id)"));
+    compactFiles();
+    engine.revertVersion(table, first);
+    assertThat(readTable()).containsExactly("1|0", "2|0", "3|0");
+    engine.revertVersion(table, 2);
+    assertThat(readTable()).isEmpty();
+  }
+
+  @Test
   void followsRowsThroughConcurrentCompactionAndDelete() {
     long version = updateRow(1, 5);
     revertAfter(
