@@ -40,4 +40,5 @@ Every batch was in the promoted table exactly once. Versions arrive in order, so
 ## Checks
 
 `BackupTest` failed for each of three seeded bugs: a promotion that ignores the reserved range, one that skips no lease ordinals, and a sweep without redaction.
+`BackupModelTest` found one defect, with seed 28: when the retention had passed the replica and the table was dropped, the copy held no files, so `undrop` failed after a promotion. It now holds the version before the drop.
 Both earlier releases refused `append`, `create`, `cleanup`, `drop` and `checkpoint` on a replica and changed no object, and refused to append to a fenced source.

@@ -207,7 +207,10 @@ public final class Backup implements AutoCloseable {
   private static boolean isMissingObject(RuntimeException failure) {
     return Iterables.any(
         Throwables.getCausalChain(failure),
-        cause -> cause instanceof DamagedPartException || cause instanceof RedactedLogException);
+        cause ->
+            cause instanceof DamagedPartException
+                || cause instanceof RedactedLogException
+                || cause instanceof VersionUnavailableException);
   }
 
   private static List<Object> listDecisions(TableState head) {

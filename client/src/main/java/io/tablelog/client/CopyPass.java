@@ -23,6 +23,7 @@ import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.PartReference;
 import io.tablelog.core.format.ReplicaState;
 import io.tablelog.core.format.Retention;
+import io.tablelog.core.index.FileIndex;
 import io.tablelog.core.index.FilePage;
 import io.tablelog.core.index.FileSets;
 import io.tablelog.core.log.CorruptLogException;
@@ -102,7 +103,7 @@ final class CopyPass {
         "Cannot back up table %s: backups do not support migrated or adopted tables",
         name);
     if (checksFiles && head.getHeader().getImportLocationsCount() > 0) {
-      visitLiveFiles(head, CopyPass::requireOwnedFile);
+      visitFiles(head.files(), CopyPass::requireOwnedFile);
     }
   }
 
@@ -172,32 +173,36 @@ final class CopyPass {
     }
   }
 
-  /** Copies the live files, and returns the retention that keeps only their version. */
+  /** Copies the files of one version, and returns the retention that starts there. */
   private Retention copySnapshot() {
     Set<String> vectorKeys = new HashSet<>();
-    visitLiveFiles(head, file -> startFile(file, vectorKeys, /* mayExist= */ true));
+    // An undrop needs the version before the drop.
+    boolean isUndroppable =
+        !head.getHeader().hasDefinition()
+            && head.getHeader().getRetention().getVersion() < head.getVersion();
+    long version = head.getVersion() - (isUndroppable ? 1 : 0);
+    FileIndex files =
+        isUndroppable
+            ? awaitResult(source.runAtVersion(version, last -> completedFuture(last.files())))
+            : head.files();
+    visitFiles(files, file -> startFile(file, vectorKeys, /* mayExist= */ true));
     copier.awaitCopies();
     copyRetention(source.getStore(), target);
     long sequence =
-        awaitResult(LogSearch.findVersion(source.getLog(), head.getSequence(), head.getVersion()));
+        awaitResult(LogSearch.findVersion(source.getLog(), head.getSequence(), version));
     if (sequence > 1) {
       copyCheckpoint(awaitResult(source.getLog().readFile(sequence - 1)).body().getCheckpoint());
     }
-    return Retention.newBuilder().setVersion(head.getVersion()).setSequence(sequence).build();
+    return Retention.newBuilder().setVersion(version).setSequence(sequence).build();
   }
 
-  private static void visitLiveFiles(TableState state, Consumer<DataFile> visitor) {
+  private static void visitFiles(FileIndex files, Consumer<DataFile> visitor) {
     ByteString token = ByteString.EMPTY;
     do {
       FilePage page =
           awaitResult(
-              state
-                  .files()
-                  .scanFiles(
-                      BoundPredicate.ALWAYS_TRUE,
-                      StatisticsSelection.NONE,
-                      token,
-                      PAGE_BYTE_COUNT));
+              files.scanFiles(
+                  BoundPredicate.ALWAYS_TRUE, StatisticsSelection.NONE, token, PAGE_BYTE_COUNT));
       page.files().forEach(visitor);
       token = page.resumeToken();
     } while (!token.isEmpty());

@@ -251,6 +251,22 @@ class BackupTest extends DirectModeFixture {
   }
 
   @Test
+  void keepsADroppedTableForUndropAfterTheRetentionHasPassedTheReplica() {
+    copyTable();
+    appendBatch(table, 0, "a", 1);
+    table.runCleanup(PURGE);
+    catalog.dropTable("tags");
+    copyTable();
+    Catalog target = openCatalog(targetStore);
+    ReplicaPromotion.findReplica(target, "tags").promoteWithoutFence();
+
+    target.undropTable("tags");
+
+    assertThat(target.loadTable("tags").getSnapshot().getFileCount()).isEqualTo(1);
+    assertThat(target.loadTable("tags").verifyTable().problems()).isEmpty();
+  }
+
+  @Test
   void keepsTheReplicaWhenTheSourceLosesAFile() {
     appendBatch(table, 0, "a", 1);
     copyTable();
