@@ -2,6 +2,7 @@ package io.tablelog.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import io.tablelog.testing.Examples;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,9 +14,9 @@ import org.apache.flink.types.Row;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Runs the examples of docs/flink.md on the shaded jar. */
+/** Runs the Flink examples of the manual on the shaded jar. */
 class GuideIT extends FlinkFixture {
-  private static final String PAGE = "docs/flink.md";
+  private static final String PAGE = "docs/reference/flink.md";
 
   private static String readExample(String language) throws IOException {
     return Examples.readBlocks(PAGE, language).get(0).strip();
@@ -51,5 +52,21 @@ class GuideIT extends FlinkFixture {
     }
     assertThat(queryTable("clicks", "id || page"))
         .containsExactlyInAnyOrder("1home", "2cart", "3home");
+  }
+
+  @Test
+  void runsExampleOfStreamGuide() throws Exception {
+    TableEnvironment tables = TableEnvironment.create(createConfiguration());
+    String example = Examples.readBlocks("docs/guides/stream.md", "sql").get(0);
+    for (String statement : example.strip().replace("/tmp/warehouse", getWarehouse()).split(";")) {
+      if (statement.startsWith("SET ")) {
+        // Only the SQL client executes SET.
+        List<String> parts = Splitter.on('\'').splitToList(statement);
+        tables.getConfig().set(parts.get(1), parts.get(3));
+      } else {
+        tables.executeSql(statement).await();
+      }
+    }
+    assertThat(queryTable("visits", "id || page")).containsExactlyInAnyOrder("1home", "2cart");
   }
 }

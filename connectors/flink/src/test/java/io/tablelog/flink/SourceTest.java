@@ -175,7 +175,7 @@ class SourceTest extends KeyedTableFixture {
     TableEnvironment session = createSession(SequenceJob.FREQUENT_CHECKPOINTS);
     TableResult result = null;
     for (String statement :
-        Examples.readBlocks("docs/flink-source.md", "sql").get(0).strip().split(";")) {
+        Examples.readBlocks("docs/guides/flink-source.md", "sql").get(0).strip().split(";")) {
       result = session.executeSql(statement);
     }
     var job = result.getJobClient().orElseThrow().getJobExecutionResult();

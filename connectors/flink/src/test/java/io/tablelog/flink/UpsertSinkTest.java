@@ -302,7 +302,7 @@ class UpsertSinkTest extends KeyedTableFixture {
   void upsertsInSql(String mode) throws Exception {
     TableEnvironment session = createSession(Map.of("execution.runtime-mode", mode));
     for (String statement :
-        Examples.readBlocks("docs/flink-upserts.md", "sql").get(0).strip().split(";")) {
+        Examples.readBlocks("docs/guides/upsert.md", "sql").get(1).strip().split(";")) {
       session.executeSql(statement).await();
     }
     assertThat(readRows(catalog.loadTable("totals")))

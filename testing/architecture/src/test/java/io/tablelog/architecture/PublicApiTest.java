@@ -53,7 +53,7 @@ class PublicApiTest {
         "guides/upsert",
         "reference/cleanup",
         "reference/conditions",
-        "flink",
+        "reference/flink",
         "reference/import",
         "reference/java-api",
         "reference/maintenance",
