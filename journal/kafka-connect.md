@@ -18,4 +18,15 @@ Every outcome but a plain success has one recovery: discard the buffer, read the
 450,000 skewed Debezium-style events arrived in 90 s. Each worker was paused beyond its session timeout, and one worker and the server were killed. Both tables had exactly the expected rows,
 after four refused commits of stale tasks. After a reset of the offsets through the REST API, two tasks wrote 429,000 two-column records again within 2 s.
 
+**Found by a model-made review**, each with a test in `RecordTest`:
+
+| Symptom | Fix |
+|---|---|
+| The JSON number 1234567890123456.78 was stored as 1234567890123456.80. | A double without a schema is invalid if the column has several values within its precision. |
+| Debezium's placeholder for a UUID array replaced the stored array. | The sink recognizes it. |
+| After an update of the key, a column with a placeholder became null. | The event is invalid. |
+| The output of `TimestampConverter` was refused without a schema. | It is accepted. |
+| With `add-columns`, the first batch after a dropped column was invalid. | The sink reads the current schema. |
+| The buffer's size ignored absent columns, so a backlog for a wide table could exceed the size limit of a change batch. | Each column counts 8 bytes for each record. |
+
 Not run: a real Debezium connector, Avro or Protobuf converters, other Kafka versions, and a comparison with Iceberg's sink.

@@ -2,6 +2,7 @@ package io.tablelog.kafka;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.ListType;
 import io.tablelog.core.schema.MapType;
@@ -100,7 +101,22 @@ final class ConnectValues {
                   convertValue(map.key(), schema == null ? null : schema.keySchema(), key),
                   convertValue(map.value(), schema == null ? null : schema.valueSchema(), item)));
       return converted;
-    } else if (type == PrimitiveType.FLOAT && schema == null && value instanceof Double number) {
+    } else if (schema == null && value instanceof Double number) {
+      return convertTime(field, convertJsonNumber(field, number));
+    } else if (schema == null && value instanceof Date date) {
+      // TimestampConverter returns this class for both a date and a timestamp.
+      Instant instant = date.toInstant();
+      boolean isDate =
+          type == PrimitiveType.DATE && instant.equals(instant.truncatedTo(ChronoUnit.DAYS));
+      return convertTime(field, isDate ? LocalDate.ofInstant(instant, ZoneOffset.UTC) : instant);
+    }
+    return convertTime(field, decodeLogicalValue(schema, value));
+  }
+
+  /** Without a schema, JsonConverter rounds each number with a fraction to the nearest double. */
+  private static Number convertJsonNumber(Field field, Double number) {
+    Type type = field.type();
+    if (type == PrimitiveType.FLOAT) {
       checkArgument(
           Float.isFinite(number.floatValue()) || !Double.isFinite(number),
           "Field '%s' cannot hold %s",
@@ -108,7 +124,14 @@ final class ConnectValues {
           number);
       return number.floatValue();
     }
-    return convertTime(field, decodeLogicalValue(schema, value));
+    if (type == PrimitiveType.BIGINT || type instanceof DecimalType) {
+      int scale = type instanceof DecimalType decimal ? decimal.scale() : 0;
+      checkArgument(
+          Math.ulp(number) < Math.pow(10, -scale),
+          "Field '%s' got a double that may have been rounded to another of its values; use a converter with schemas",
+          field);
+    }
+    return number;
   }
 
   /** Returns a lower bound for the heap that {@code value} uses. */

@@ -26,6 +26,9 @@ final class PartitionBuffer {
   private long minimumNextOffset;
   private long byteCount;
 
+  /** A decoded row has a slot for each column, however few of them its record names. */
+  private long emptyRowByteCount;
+
   PartitionBuffer(String writerId) {
     this.writerId = writerId;
   }
@@ -38,6 +41,7 @@ final class PartitionBuffer {
   OptionalLong loadPosition(Table table, String currentTopicId) {
     checkTopicId(currentTopicId);
     position = StoredPosition.resumePosition(table, writerId, currentTopicId);
+    emptyRowByteCount = (long) Long.BYTES * table.getDefinition().getSchema().getFields().size();
     OptionalLong storedOffset = position.findNextOffset();
     OptionalLong nextOffset = storedOffset.isPresent() ? storedOffset : firstOffset;
     minimumNextOffset = nextOffset.orElse(0);
@@ -61,6 +65,7 @@ final class PartitionBuffer {
     }
     minimumNextOffset = offset + 1;
     records.add(record);
+    byteCount += emptyRowByteCount;
     byteCount += ConnectValues.estimateByteCount(record.key());
     byteCount += ConnectValues.estimateByteCount(record.value());
   }

@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -30,6 +31,7 @@ final class RecordDecoder {
   private final List<Field> keyColumns;
   private final String placeholder;
   private final byte[] placeholderBytes;
+  private final String placeholderUuid;
 
   RecordDecoder(SinkSettings settings, TableDefinition definition) {
     this.mode = settings.getMode();
@@ -37,6 +39,7 @@ final class RecordDecoder {
     this.keyColumns = mode == SinkSettings.Mode.APPEND ? List.of() : getKey(mode, definition);
     this.placeholder = settings.getUnavailableValue();
     this.placeholderBytes = placeholder.getBytes(UTF_8);
+    this.placeholderUuid = UUID.nameUUIDFromBytes(placeholderBytes).toString();
   }
 
   /** Returns the part of {@code record} that has the row's new values, or null. */
@@ -90,6 +93,11 @@ final class RecordDecoder {
             ConnectValues.convertRow(columns, after, (name, value) -> isPlaceholder(value));
         boolean changesKey =
             before != null && !Arrays.deepEquals(encodeKey(before), encodeKey(after));
+        // Debezium also reports an update of the key as a delete and a create.
+        checkArgument(
+            row.size() == ConnectValues.listMembers(after).size()
+                || !(changesKey || "c".equals(event.get("op"))),
+            "A row with a new key has a placeholder, whose value is unknown; give the source table REPLICA IDENTITY FULL");
         changes.addUpsert(row);
         if (changesKey) {
           changes.addDelete(convertKey(before));
@@ -134,7 +142,7 @@ final class RecordDecoder {
                           elements.get(index) instanceof Number number
                               && number.longValue() == placeholderBytes[index]);
     }
-    return placeholder.equals(value);
+    return placeholder.equals(value) || placeholderUuid.equals(value);
   }
 
   private static List<Field> getKey(SinkSettings.Mode mode, TableDefinition definition) {

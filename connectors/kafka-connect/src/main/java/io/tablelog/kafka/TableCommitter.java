@@ -108,6 +108,8 @@ record TableCommitter(Table table, SinkSettings settings, InvalidRecords invalid
 
   private void addColumns(List<PartitionBuffer> buffers) {
     SinkSettings.Mode mode = settings.getMode();
+    // The handle's definition may still have a column that has been dropped.
+    var unused = table.getSnapshot();
     buffers.stream()
         .flatMap(buffer -> buffer.getRecords().stream())
         .flatMap(

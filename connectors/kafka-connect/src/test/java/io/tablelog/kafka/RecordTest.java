@@ -10,6 +10,7 @@ import io.tablelog.sequencer.KeyedTable;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -21,8 +22,11 @@ import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.data.Decimal;
 import org.apache.kafka.connect.data.Schema;
@@ -157,6 +161,88 @@ class RecordTest extends SinkFixture {
   }
 
   @Test
+  void refusesAJsonNumberThatTheConverterMayHaveRounded() {
+    createTable("append", "id bigint, price decimal(20,2)");
+    produceValue(Map.of("id", 1.0, "price", 1234567890123.45));
+    produceValue(Map.of("id", 2, "price", Double.parseDouble("1234567890123456.78")));
+    produceValue(Map.of("id", Double.parseDouble("9007199254740993.0")));
+
+    assertThat(drainWithErrors())
+        .hasSize(2)
+        .allSatisfy(message -> assertThat(message).contains("may have been rounded"));
+    assertThat(lookUpRows(1).get(0)).containsEntry("price", new BigDecimal("1234567890123.45"));
+  }
+
+  /** That transform puts a {@link Date} into a map, which has no schema. */
+  @Test
+  void acceptsTheOutputOfTimestampConverter() {
+    createTable("append", "id bigint, at timestamp, local timestamp_ntz, day date");
+    Date midnight = Date.from(Instant.parse("2025-01-02T00:00:00Z"));
+    produceValue(Map.of("id", 1, "at", midnight, "local", midnight, "day", midnight));
+    produceValue(Map.of("id", 2, "day", Date.from(Instant.ofEpochMilli(1))));
+
+    assertThat(drainWithErrors()).singleElement().asString().contains("offset 2 of");
+    assertThat(lookUpRows(1).get(0))
+        .containsEntry("at", midnight.toInstant())
+        .containsEntry("local", LocalDateTime.parse("2025-01-02T00:00:00"))
+        .containsEntry("day", LocalDate.of(2025, 1, 2));
+  }
+
+  @Test
+  void neverReplacesAValueWithAPlaceholderOrNull() {
+    createTable("debezium", "id bigint, tags array<string>");
+    String placeholder = "__debezium_unavailable_value";
+    String uuid = UUID.nameUUIDFromBytes(placeholder.getBytes(StandardCharsets.UTF_8)).toString();
+    Map<String, Object> movedRow = Map.of("id", 2, "tags", List.of(placeholder));
+    produceValue(Map.of("op", "c", "after", Map.of("id", 1, "tags", List.of("old"))));
+    produceValue(Map.of("op", "u", "after", Map.of("id", 1, "tags", List.of(uuid))));
+    produceValue(Map.of("op", "u", "before", Map.of("id", 1), "after", movedRow));
+    produceValue(Map.of("op", "c", "after", movedRow));
+
+    assertThat(drainWithErrors())
+        .hasSize(2)
+        .allSatisfy(message -> assertThat(message).contains("REPLICA IDENTITY FULL"));
+    assertThat(lookUpRows(1)).containsExactly(Map.of("id", 1L, "tags", List.of("old")));
+    assertThat(lookUpRows(2)).isEmpty();
+  }
+
+  @Test
+  void addsADroppedColumnAgain() {
+    createTable("append", "id bigint, name string");
+    properties.put("tablelog.add-columns", "true");
+    Schema schema =
+        SchemaBuilder.struct()
+            .field("id", Schema.INT32_SCHEMA)
+            .field("name", Schema.STRING_SCHEMA)
+            .build();
+    produceValue(new Struct(schema).put("id", 1).put("name", "a"));
+    SimulatedWorker worker = startWorker();
+    worker.drainRecords();
+    table.alterTable(SchemaChange.dropColumn("name"));
+    produceValue(new Struct(schema).put("id", 2).put("name", "b"));
+
+    worker.drainRecords();
+
+    assertThat(lookUpRows(2)).containsExactly(Map.of("id", 2L, "name", "b"));
+  }
+
+  /** A larger buffer of such records would exceed the size limit of a change batch. */
+  @Test
+  void countsAbsentColumnsInTheSizeOfItsBuffer() {
+    createTable(
+        "upsert",
+        IntStream.range(0, 500)
+            .mapToObj(index -> "c" + index + " bigint")
+            .collect(Collectors.joining(",", "id bigint,", "")));
+    properties.put("tablelog.commit-interval-ms", "3600000");
+    IntStream.range(0, 10_000).forEach(unused -> produceValue(Map.of("id", 1)));
+
+    startWorker().drainRecords();
+
+    assertThat(lookUpRows(1)).hasSize(1);
+  }
+
+  @Test
   void routesTopicsToTheirTables() {
     createTable("append", "id bigint");
     Table orders = catalog.createTable("orders", TableDefinition.parseText("id bigint"));
@@ -177,5 +263,18 @@ class RecordTest extends SinkFixture {
 
     assertThatThrownBy(() -> new TablelogSinkConnector().start(properties))
         .hasMessageContaining("tablelog.add-column is unknown");
+  }
+
+  /** Returns the messages of the invalid records. */
+  private List<String> drainWithErrors() {
+    List<String> messages = new ArrayList<>();
+    properties.put("errors.tolerance", "all");
+    reporter =
+        (record, error) -> {
+          messages.add(error.getMessage());
+          return CompletableFuture.completedFuture(null);
+        };
+    startWorker().drainRecords();
+    return messages;
   }
 }
