@@ -117,11 +117,12 @@ final class BatchHistory {
             ? prefix
                 + Character.toString(Character.MAX_CODE_POINT).repeat(BatchId.MAX_WRITER_ID_LENGTH)
             : writerIds.get(writerIds.size() - 1);
-    // The bound may be reserved or too long for a BatchId.
+    // The bound skips the generated ids, whose count grows with the number of commits.
+    // It may be reserved or too long for a BatchId.
     BatchKey bound =
         BatchKey.newBuilder()
             .setIncarnation(session.getIncarnation())
-            .setWriterId(upperBound)
+            .setWriterId(BatchId.isGenerated(upperBound) ? BatchId.GENERATED_PREFIX : upperBound)
             .build();
     return session
         .sendRead(selection.setIncludesPrecedingWriters(true).setBatch(bound))

@@ -19,7 +19,7 @@ import java.io.Serializable;
  *     characters; empty for none. The same batch with another source id is an error, not a retry.
  */
 public record BatchId(String writerId, long batchNumber, String sourceId) implements Serializable {
-  private static final String GENERATED_PREFIX = "tablelog:";
+  static final String GENERATED_PREFIX = "tablelog:";
   static final int MAX_WRITER_ID_LENGTH = 256;
   private static final int MAX_SOURCE_ID_LENGTH = 1024;
 

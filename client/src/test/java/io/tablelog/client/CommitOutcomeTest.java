@@ -17,6 +17,7 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.service.ServiceException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -163,6 +164,26 @@ class CommitOutcomeTest extends InterceptedFixture {
       assertThat(transaction.advanceReadVersion()).flatMap(Change::addedFiles).isEqualTo(files);
       assertThat(transaction.commitWithoutBatchId().version()).isEqualTo(3);
     }
+  }
+
+  /** Each append of an Iceberg client adds three generated writer ids. */
+  @Test
+  void listsWriterIdsWithoutPagingThroughGeneratedOnes() {
+    table.commitFiles(List.of(), BatchId.of("a", 0));
+    table.commitFiles(List.of(), BatchId.of("z", 0));
+    for (int index = 0; index < 520; index++) {
+      table.commitFiles(List.of(), BatchId.generateBatchId("staged-" + index, 0));
+    }
+    List<String> bounds = new ArrayList<>();
+    AsyncTable handle = intercepted.loadTable("tags").join();
+    readHandler =
+        request -> {
+          bounds.add(request.getBatch().getWriterId());
+          return pool.readSnapshot(request);
+        };
+
+    assertThat(handle.listWriterIds("").join()).containsExactly("z", "a");
+    assertThat(bounds).hasSize(3);
   }
 
   @Test
