@@ -17,7 +17,18 @@ The only undo was `restore`, which also removes every other stream's later rows.
 The first version read the whole table only if the commit had added no row. That is wrong for the revert of a restore: its rows are older than itself, so a concurrent restore can keep their files and bring back the removed rows too.
 `RevertTest.detectsConcurrentRestoreWhileRevertingARestore` fails under that rule.
 
-A lease cannot pin a version before the head. The job therefore checks the retention again before each commit, and copies the rows that it brings back, so cleanup cannot damage its result.
+## Pinning the previous version
+
+A lease pinned only the head, so the first version checked the retention before each commit. A purge could then report completion between that check and the commit, after which the erased rows returned.
+
+| Option | Result |
+|---|---|
+| The commit requires the version to be retained | Not built. The rows stay out of the table, but a purge reports completion while a paused revert holds a copy of them. |
+| Opening a lease on an earlier version | Not built. It changes `pinned_version`, which is in `state_digest`, and so stops the readers of earlier releases. |
+| A renewal extends the pin, in a field of its own | Chosen. It needs only a writer feature, and a revert that is refused for changed rows never adds it. The job checks the retention once, after the pin. |
+
+A model-made review found two more faults, which `RevertTest` now covers. A primary key that was declared during a revert could get a second row, so the commit now requires its definition.
+The marker of a deleted, absent key survived the revert of its batch, which is now refused.
 
 ## Measurements
 

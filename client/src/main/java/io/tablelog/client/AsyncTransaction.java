@@ -240,6 +240,15 @@ public final class AsyncTransaction {
                     commit.getOperation()));
   }
 
+  /**
+   * Protects {@code version} and all later ones from cleanup until the transaction ends. An expired
+   * version stays expired, so check the retention afterwards. Internal to Tablelog's modules.
+   */
+  public CompletableFuture<Void> pinEarlierVersion(long version) {
+    return Failures.callTranslated(
+        () -> lease.renewLease(RenewLease.newBuilder().setEarlierPinnedVersion(version)));
+  }
+
   public CompletableFuture<Void> declareRewrite(Predicate predicate) {
     return Failures.callTranslated(
         () -> declareBoundRewrite(getSnapshot().bindPredicate(predicate)));

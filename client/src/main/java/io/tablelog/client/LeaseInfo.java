@@ -7,6 +7,7 @@ import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.Reservation;
 import io.tablelog.core.state.LeaseHolders;
+import io.tablelog.core.state.LeasePins;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -93,7 +94,9 @@ public record LeaseInfo(
         holder.getHost(),
         Duration.ofMillis(lease.getTimeoutMs()),
         Instant.ofEpochMilli(lease.getRenewedTimestampMs()),
-        lease.hasPinnedVersion() ? OptionalLong.of(lease.getPinnedVersion()) : OptionalLong.empty(),
+        lease.hasPinnedVersion()
+            ? OptionalLong.of(LeasePins.getOldestVersion(lease))
+            : OptionalLong.empty(),
         lease.getMarkedSequence() != 0,
         lease.hasDeclaredPredicate()
             ? Optional.of(PredicateCodec.decodePredicate(lease.getDeclaredPredicate()))

@@ -14,6 +14,7 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Listings;
 import io.tablelog.core.state.ConsumedUploads;
 import io.tablelog.core.state.LeaseIds;
+import io.tablelog.core.state.LeasePins;
 import io.tablelog.core.state.StagedObject;
 import io.tablelog.core.state.TableState;
 import io.tablelog.storage.ObjectInfo;
@@ -143,8 +144,10 @@ record BacklogReader(
       return completedFuture(Optional.empty());
     }
     ErasureDelay delay =
-        describeDelay(ErasureDelay.Cause.PIN, lease, "pins version " + lease.getPinnedVersion());
-    return LogSearch.findVersion(engine.getLog(), head.getSequence(), lease.getPinnedVersion() + 1)
+        describeDelay(
+            ErasureDelay.Cause.PIN, lease, "pins version " + LeasePins.getOldestVersion(lease));
+    return LogSearch.findVersion(
+            engine.getLog(), head.getSequence(), LeasePins.getOldestVersion(lease) + 1)
         .thenCompose(
             superseding ->
                 superseding > getErasableSequence()

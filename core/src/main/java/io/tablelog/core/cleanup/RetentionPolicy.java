@@ -10,6 +10,7 @@ import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogSearch;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.state.LeasePins;
 import io.tablelog.core.state.TableState;
 import java.time.Duration;
 import java.util.Collection;
@@ -74,7 +75,7 @@ record RetentionPolicy(
     long maximumVersion =
         openLeases.stream()
             .filter(Lease::hasPinnedVersion)
-            .mapToLong(Lease::getPinnedVersion)
+            .mapToLong(LeasePins::getOldestVersion)
             .reduce(state.getVersion(), Math::min);
     if (maximumVersion < nextVersion) {
       return completedFuture(Optional.empty());

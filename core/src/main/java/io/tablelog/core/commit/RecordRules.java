@@ -27,6 +27,7 @@ import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.state.ConsumedUploads;
 import io.tablelog.core.state.Exports;
 import io.tablelog.core.state.LeaseIds;
+import io.tablelog.core.state.LeasePins;
 import io.tablelog.core.state.StateTransition;
 import io.tablelog.core.state.TableState;
 import org.jspecify.annotations.Nullable;
@@ -406,12 +407,12 @@ final class RecordRules {
           Reason.SUPERSEDED, "Retention already starts at version %d", currentVersion);
     }
     for (Lease lease : state.getLeases()) {
-      if (lease.hasPinnedVersion() && lease.getPinnedVersion() < retention.getVersion()) {
+      if (lease.hasPinnedVersion() && LeasePins.getOldestVersion(lease) < retention.getVersion()) {
         return Refusals.createRefusal(
             Reason.SUPERSEDED,
             "leaseId=%d pins version %d",
             lease.getId(),
-            lease.getPinnedVersion());
+            LeasePins.getOldestVersion(lease));
       }
     }
     return null;

@@ -25,6 +25,7 @@ public enum FormatFeature {
   TABLE_NAMES("table-names", Scope.APPENDER),
   UNDROP("undrop", Scope.READER),
   FENCE("fence", Scope.WRITER),
+  EARLIER_PINS("earlier-pins", Scope.WRITER),
   PROMOTION("promotion", Scope.APPENDER),
   BATCH_GROUPS("batch-groups", Scope.READER);
 
@@ -69,7 +70,7 @@ public enum FormatFeature {
       case PARTITION_EVOLUTION -> definition.getPartitionSpecsCount() > 1;
       case TABLE_NAMES -> entry.hasNaming();
       // These have control records.
-      case FENCE, PROMOTION -> false;
+      case FENCE, EARLIER_PINS, PROMOTION -> false;
       case UNDROP -> entry.hasUndrop();
       case BATCH_GROUPS -> entry.getMembersCount() > 0 || entry.hasPredecessor();
     };
@@ -104,6 +105,8 @@ public enum FormatFeature {
     for (FormatFeature feature : ALL) {
       if (feature.isUsedBy(request.getRecord().getEntry(), definition)
           || (feature == BATCH_GROUPS && exemptsGroups(request.getRecord().getRenewLease()))
+          || (feature == EARLIER_PINS
+              && request.getRecord().getRenewLease().hasEarlierPinnedVersion())
           || (feature == FENCE && request.getRecord().hasFence())
           || request.getRequiredFeaturesList().contains(feature.storedName)) {
         features.add(feature);

@@ -297,6 +297,10 @@ public final class StateTransition {
     if (renewal.hasDeclaredPredicate()) {
       lease.setDeclaredPredicate(renewal.getDeclaredPredicate());
     }
+    if (renewal.hasEarlierPinnedVersion()) {
+      LeasePins.extendPin(
+          lease, Math.max(renewal.getEarlierPinnedVersion(), header.getRetention().getVersion()));
+    }
     if (renewal.getReservation().getDurationMs() > 0) {
       lease.setReservation(startReservation(renewal.getReservation()));
     } else if (renewal.hasReservation()) {
@@ -334,6 +338,7 @@ public final class StateTransition {
             .clearDeclaredPredicate()
             .clearReservation()
             .clearRewriteReservation()
+            .clearEarlierPinnedVersion()
             .build());
     addToGarbageChain();
   }

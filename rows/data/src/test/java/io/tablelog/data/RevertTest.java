@@ -24,9 +24,11 @@ import io.tablelog.storage.LocalObjectStore;
 import io.tablelog.storage.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -220,10 +222,8 @@ final class RevertTest extends WarehouseTest {
     assertThatThrownBy(() -> engine.revertVersion(table, 4))
         .hasMessageContaining("changes no rows");
     assertThatThrownBy(() -> engine.revertVersion(table, 5)).hasMessageContaining("newest version");
-    assertThatThrownBy(
-            () ->
-                revertAfter(
-                    3, () -> table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO))))
+    expireVersions();
+    assertThatThrownBy(() -> engine.revertVersion(table, 3))
         .isInstanceOf(VersionUnavailableException.class);
     assertThat(readTable()).containsExactly("2|0", "3|0");
 
@@ -235,19 +235,100 @@ final class RevertTest extends WarehouseTest {
     assertThatThrownBy(() -> engine.revertVersion(old, version)).hasMessageContaining("row ids");
   }
 
-  /** Runs one of {@code actions} before each of the revert's first uploads. */
+  @Test
+  void pinsTheVersionWhoseRowsItBringsBack() {
+    long version = engine.deleteRows(table, "id > 0").commitWithoutBatchId().version();
+    revertAfter(
+        version,
+        () -> {
+          expireVersions();
+          assertThat(table.getSnapshot().getOldestRetainedVersion()).isEqualTo(version - 1);
+        });
+    assertThat(readTable()).containsExactly("1|0", "2|0", "3|0");
+    expireVersions();
+    assertThat(table.getSnapshot().getOldestRetainedVersion()).isEqualTo(version + 1);
+    assertThat(table.verifyTable().problems()).isEmpty();
+  }
+
+  @Test
+  void refusesVersionThatExpiresJustBeforeItsPin() {
+    long version = engine.deleteRows(table, "id = 1").commitWithoutBatchId().version();
+    // The first log object opens the lease, and the second extends its pin.
+    assertThatThrownBy(() -> revertAfter("log/", version, () -> {}, this::expireVersions))
+        .isInstanceOf(VersionUnavailableException.class);
+    assertThat(readTable()).containsExactly("2|0", "3|0");
+  }
+
+  @Test
+  void refusesKeyThatIsDeclaredAndWrittenConcurrently() {
+    long version =
+        engine
+            .overwriteRows(table, createSource(createRow(4, 0)), "id > 0")
+            .commitWithoutBatchId()
+            .version();
+    Runnable writeKey =
+        () -> {
+          table.alterTable(SchemaChange.setPrimaryKey(List.of("id")));
+          upsertRow(1, 5).join();
+        };
+    assertThatThrownBy(() -> revertAfter(version, writeKey)).hasMessageContaining("primary key");
+    assertThat(readTable()).containsExactly("1|5", "4|0");
+  }
+
+  @Test
+  void bringsBackTheSequenceValueOfAnUpsertedRow() {
+    table.alterTable(SchemaChange.setPrimaryKey(List.of("id"), "n"));
+    upsertRow(1, 5).join();
+    engine.revertVersion(table, upsertRow(1, 900).join());
+    upsertRow(1, 4).join();
+    assertThat(readTable()).containsExactly("1|5", "2|0", "3|0");
+    upsertRow(1, 6).join();
+    assertThat(readTable()).containsExactly("1|6", "2|0", "3|0");
+  }
+
+  /** The delete changes no row, but its marker would go on superseding upserts of the key. */
+  @Test
+  void refusesDeleteOfAnAbsentKeyWithASequenceValue() {
+    table.alterTable(SchemaChange.setPrimaryKey(List.of("id"), "n"));
+    long version =
+        KeyedTable.of(table)
+            .commitWithoutBatchId(
+                ChangeBatch.builder(table.getDefinition())
+                    .addUpsert(Map.of("id", 1, "n", 900))
+                    .addDelete(Map.of("id", 7, "n", 900))
+                    .build())
+            .version();
+    assertThatThrownBy(() -> engine.revertVersion(table, version))
+        .hasMessageContaining("primary key");
+    engine.revertVersion(table, upsertRow(7, 901).join());
+    upsertRow(7, 899).join();
+    assertThat(readTable()).containsExactly("1|900", "2|0", "3|0");
+  }
+
+  private void expireVersions() {
+    table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO).withErasesNow(true));
+  }
+
   private RevertResult revertAfter(long version, Runnable... actions) {
+    return revertAfter("/data/", version, actions);
+  }
+
+  /** Runs one of {@code actions} before each of the first uploads that have {@code keyPart}. */
+  private RevertResult revertAfter(String keyPart, long version, Runnable... actions) {
     Queue<Runnable> pendingActions = new ConcurrentLinkedQueue<>(List.of(actions));
+    Set<Object> seenKeys = new HashSet<>();
     ObjectStore store = new LocalObjectStore(directory.resolve("warehouse"));
     ObjectStore interceptedStore =
         Reflection.newProxy(
             ObjectStore.class,
             (proxy, method, arguments) -> {
-              if (method.getName().startsWith("put")
-                  && arguments[0].toString().contains("/data/")) {
-                Runnable action = pendingActions.poll();
-                if (action != null) {
-                  action.run();
+              if (Set.of("putObject", "createIfAbsent").contains(method.getName())
+                  && arguments[0].toString().contains(keyPart)) {
+                // A hedged copy of an upload must neither start an action nor overtake one.
+                synchronized (seenKeys) {
+                  if (seenKeys.add(arguments[0]) && !pendingActions.isEmpty()) {
+                    pendingActions.remove().run();
+                  }
                 }
               }
               return method.invoke(store, arguments);
@@ -273,7 +354,7 @@ final class RevertTest extends WarehouseTest {
             ChangeBatch.builder(table.getDefinition())
                 .addUpsert(Map.of("id", id, "n", value))
                 .build(),
-            BatchId.of("writer " + id, value),
+            BatchId.of("writer " + id + "/" + value, 1),
             null)
         .thenApply(commit -> commit.version());
   }

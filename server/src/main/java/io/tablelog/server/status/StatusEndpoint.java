@@ -13,6 +13,7 @@ import io.tablelog.core.routing.ServerConnection;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.Right;
+import io.tablelog.core.state.LeasePins;
 import io.tablelog.core.state.TableState;
 import io.tablelog.server.http.HttpEndpoint;
 import io.tablelog.server.http.HttpRequest;
@@ -263,7 +264,7 @@ public final class StatusEndpoint implements HttpEndpoint {
                         lease.getHolder().getWriterId(),
                         lease.getHolder().getHost(),
                         lease.getRenewedTimestampMs(),
-                        lease.hasPinnedVersion() ? lease.getPinnedVersion() : null,
+                        lease.hasPinnedVersion() ? LeasePins.getOldestVersion(lease) : null,
                         lease.getMarkedSequence() != 0))
             .toList();
     TableHeader header = state.getHeader();

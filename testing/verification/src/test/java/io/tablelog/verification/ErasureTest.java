@@ -289,6 +289,30 @@ class ErasureTest extends ScenarioTest {
   }
 
   @Test
+  void waitsForAPinThatWasExtendedToAnEarlierVersion() {
+    appendAndClose(SECRET);
+    long version = model.getHead().number();
+    deleteRows(SECRET);
+    loop.awaitResult(
+        openTable()
+            .table
+            .alterTable(List.of(SchemaChange.setProperty(TableProperties.RETENTION, "0s"))));
+    AsyncTransaction transaction = loop.awaitResult(openTable().table.beginTransaction());
+    loop.awaitResult(transaction.pinEarlierVersion(version));
+    loop.awaitResult(transaction.pinEarlierVersion(version + 1));
+
+    runCleanup(ERASURE);
+    assertThat(listKeysWithSecret()).isNotEmpty();
+    assertThat(readBacklog().delays())
+        .extracting(ErasureDelay::cause)
+        .containsExactly(ErasureDelay.Cause.PIN);
+
+    loop.awaitResult(transaction.close());
+    runCleanup(ERASURE);
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
   void erasesThePredicateOfATransactionThatCommittedNothing() {
     AsyncTransaction transaction = loop.awaitResult(openTable().table.beginTransaction());
     loop.awaitResult(transaction.declareRewrite(RowFilter.matchTag(SECRET).predicate()));

@@ -47,6 +47,9 @@ final class FormatModel {
           "a writer feature was added twice, or before the upgrade",
           feature);
     }
+    if (record.getRenewLease().hasEarlierPinnedVersion()) {
+      usedWriterFeatures.add("earlier-pins");
+    }
     recordUsedFeatures(record.getEntry().getCreate());
     recordUsedFeatures(record.getEntry().getAlter().getDefinition());
     loop.checkInvariant(
@@ -79,7 +82,7 @@ final class FormatModel {
         object.getSequence());
     loop.checkInvariant(
         writerFeatures.equals(usedWriterFeatures),
-        "the writer features differ from those that the definitions have used",
+        "the writer features differ from those that the records have used",
         writerFeatures,
         usedWriterFeatures);
   }

@@ -11,6 +11,7 @@ import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.format.OpenTypedLease;
 import io.tablelog.core.format.PublishCheckpoint;
+import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.format.Retention;
 import io.tablelog.verification.ReferenceModel.Version;
 import java.time.Duration;
@@ -93,7 +94,7 @@ final class ProtectionModel {
       case ENTRY -> applyEntry(sequence, record.getEntry());
       case OPEN_LEASE -> openLease(record.getOpenLease(), openedLeaseIds.size() + 1L);
       case OPEN_TYPED_LEASE -> openTypedLease(record.getOpenTypedLease());
-      case RENEW_LEASE -> renewLease(record.getRenewLease().getLeaseId());
+      case RENEW_LEASE -> applyRenewal(record.getRenewLease());
       case CLOSE_LEASE -> closeLease(record.getCloseLease());
       case PUBLISH_CHECKPOINT -> publishCheckpoint(sequence, record.getPublishCheckpoint());
       case PUBLISH_EXPORT -> publishExport(record.getPublishExport());
@@ -214,6 +215,15 @@ final class ProtectionModel {
     }
     loop.checkInvariant(openedLeaseIds.add(leaseId), "a lease id was reused", leaseId);
     openLeases.put(leaseId, lease);
+  }
+
+  private void applyRenewal(RenewLease renewal) {
+    renewLease(renewal.getLeaseId());
+    Lease lease = openLeases.get(renewal.getLeaseId());
+    if (lease != null && renewal.hasEarlierPinnedVersion()) {
+      long version = Math.max(renewal.getEarlierPinnedVersion(), retention.getVersion());
+      lease.pinnedVersion = Math.min(lease.pinnedVersion, version);
+    }
   }
 
   void renewLease(long leaseId) {

@@ -9,6 +9,7 @@ import io.tablelog.client.BatchId;
 import io.tablelog.client.Change;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Committed;
+import io.tablelog.client.DefinitionCheck;
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
@@ -28,6 +29,7 @@ import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.format.RowLineage;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.TableWriter;
 import io.tablelog.parquet.write.WriterOptions;
 import java.util.List;
@@ -109,13 +111,21 @@ public final class RevertJob extends TableJob {
           "Version %s (%s) changes no rows",
           version,
           reverted.entry().operation());
-      RevertRules.checkCommit(reverted, includesAllBatches);
-      TableReader reader =
-          new TableReader(transaction.getDefinition(), table.getObjectStore(), stores);
+      TableDefinition definition = transaction.getDefinition();
+      RevertRules.checkCommit(reverted, definition, includesAllBatches);
+      transaction.setDefinitionCheck(DefinitionCheck.requireDefinition(definition));
+      TableReader reader = new TableReader(definition, table.getObjectStore(), stores);
       AddedRows addedRows =
           new AddedRows(reader, splits.stream().filter(split -> !split.isBefore()).toList());
+      // Another run may have committed since the last lookup, and so removed the added rows.
+      Optional<Committed> duplicate = transaction.findDuplicate(requireNonNull(batch));
+      if (duplicate.isPresent()) {
+        return describeDuplicate(duplicate.get());
+      }
+      // A refusal precedes the pin, which adds a format feature to the table.
+      var unusedPositions = findRows(addedRows, version, transaction.getSnapshot().getVersion());
       writeRemovedRows(transaction, reader, splits.stream().filter(ChangeSplit::isBefore).toList());
-      Committed commit = runRounds(transaction, reader, addedRows, requireNonNull(batch));
+      Committed commit = runRounds(transaction, reader, addedRows, batch);
       return JobResult.createResult(commit, List.of(), List.of(), 1);
     }
   }
@@ -130,7 +140,10 @@ public final class RevertJob extends TableJob {
       return;
     }
     TableDefinition definition = reader.getDefinition();
-    RevertRules.checkRemovedRows(table, reverted.entry(), definition);
+    long previousVersion = RevertRules.findVersionBefore(table, reverted.entry());
+    RevertRules.checkRemovedRows(
+        reverted.entry(), table.getSnapshotAt(previousVersion).getDefinition(), definition);
+    pinVersion(transaction, previousVersion);
     List<Field> columns =
         RowLineage.appendColumns(ChangeFeed.listDataColumns(definition.getSchema()));
     try (TableWriter writer =
@@ -152,6 +165,13 @@ public final class RevertJob extends TableJob {
     }
   }
 
+  /** A purge then either has made the revert fail, or waits for it. */
+  private void pinVersion(Transaction transaction, long previousVersion) {
+    Transfers.awaitResult(transaction.getAsync().pinEarlierVersion(previousVersion));
+    // This throws if the version expired before the pin.
+    var unusedSplits = planSplits();
+  }
+
   private static boolean hasDelete(ChangeSplitReader rows, RowBatch batch) {
     return IntStream.range(0, batch.getRowCount())
         .anyMatch(index -> rows.getChangeType(index) == ChangeType.DELETE);
@@ -169,17 +189,11 @@ public final class RevertJob extends TableJob {
       transaction.recordRead(Predicates.alwaysTrue());
     }
     RowRemovals removals = new RowRemovals(table, transaction, reader, options);
-    long examinedVersion = version;
+    long examinedVersion = transaction.getSnapshot().getVersion();
     for (int roundCount = 1; ; roundCount++) {
-      Optional<Committed> duplicate = transaction.findDuplicate(batch);
-      if (duplicate.isPresent()) {
-        return duplicate.get();
-      }
       long readVersion = transaction.getSnapshot().getVersion();
       removals.setPositions(findRows(addedRows, examinedVersion, readVersion));
       examinedVersion = readVersion;
-      // The lease pins only the read version, and rows that have expired must not come back.
-      var unusedSplits = planSplits();
       try {
         return transaction.commitBatch(batch);
       } catch (CommitConflictException conflict) {
@@ -194,6 +208,10 @@ public final class RevertJob extends TableJob {
         transaction.reserveRewrites(Predicates.alwaysTrue(), RedoPolicy.DEFAULT.reservation());
       }
       var unusedChanges = transaction.advanceReadVersion();
+      Optional<Committed> duplicate = transaction.findDuplicate(batch);
+      if (duplicate.isPresent()) {
+        return duplicate.get();
+      }
       if (!transaction.getDefinition().equals(reader.getDefinition())) {
         throw new SchemaChangedException(transaction.getSnapshot().getVersion());
       }

@@ -9,6 +9,7 @@ import io.tablelog.client.Change;
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.Table;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.StreamSchemas;
@@ -25,7 +26,7 @@ final class RevertRules {
         : entry.members().stream().map(HistoryEntry.Member::batch).toList();
   }
 
-  static void checkCommit(Change commit, boolean includesAllBatches) {
+  static void checkCommit(Change commit, TableDefinition current, boolean includesAllBatches) {
     HistoryEntry entry = commit.entry();
     List<BatchId> batches = listBatches(entry);
     checkArgument(
@@ -44,11 +45,16 @@ final class RevertRules {
         entry.kind() != HistoryEntry.Kind.IMPORT || commit.removedFiles().isEmpty(),
         "Version %s is a step of a migration, and cannot be reverted",
         entry.version());
+    // A delete of an absent key has no row in the feed, but its marker supersedes later upserts.
+    if (current.findPrimaryKey().isPresent()
+        && commit.addedFiles().stream().anyMatch(MarkerFiles::isMarkerFile)) {
+      throw createKeyError(entry.version());
+    }
   }
 
   /** Checks that the rows which {@code entry} removed fit the {@code current} definition. */
-  static void checkRemovedRows(Table table, HistoryEntry entry, TableDefinition current) {
-    TableDefinition original = table.getSnapshotAt(findVersionBefore(table, entry)).getDefinition();
+  static void checkRemovedRows(
+      HistoryEntry entry, TableDefinition original, TableDefinition current) {
     Optional<Field> dropped =
         StreamSchemas.findReplacedField(original.getSchema(), current.getSchema());
     checkArgument(
@@ -77,7 +83,7 @@ final class RevertRules {
   }
 
   /** A write that changes the schema is two entries in one log object. */
-  private static long findVersionBefore(Table table, HistoryEntry entry) {
+  static long findVersionBefore(Table table, HistoryEntry entry) {
     boolean changesSchema =
         Streams.stream(table.readHistory(entry.version() - 2, entry.version() - 1))
             .anyMatch(
