@@ -3,6 +3,7 @@ package io.tablelog.client;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.service.TableNames;
+import io.tablelog.core.service.TableService;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +42,15 @@ public final class BatchGroups {
                     TableSession.selectAtLeast(0),
                     member.getBatch(),
                     member.toProto().getOperation()));
+  }
+
+  /**
+   * Fails with {@link OperationMismatchException} unless {@code operation} committed {@code batch}
+   * in {@code version}.
+   */
+  public static CompletableFuture<Committed> confirmDuplicate(
+      TableService service, String table, BatchId batch, String operation, long version) {
+    return BatchHistory.confirmDuplicate(service, table, batch, operation, version, entry -> false);
   }
 
   /** Validates and returns the member that a request to a sequencer describes. */

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.tablelog.client.Backup;
+import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.LeaseInfo;
 import io.tablelog.client.ReplicaPromotion;
+import io.tablelog.client.TableCreation;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.expression.Predicates;
@@ -109,6 +111,44 @@ class IcebergAppendTest extends IcebergAppendFixture {
     assertResponse(sendRequest(second), 400, "dropped");
     table = catalog.loadTable(TABLE);
     assertThat(readIds()).isEmpty();
+  }
+
+  @Test
+  void refusesTheBatchIdOfAnotherOperation() {
+    nameBatch(beginAppend(writeFile(1, "a")), 1).commit();
+    engine.deleteRows(table, "id = 1").commitBatch(BatchId.of("loader", 2));
+
+    assertRefusal(nameBatch(beginAppend(writeFile(2, "a")), 2)::commit, "operation=delete");
+    assertThat(readIds()).isEmpty();
+  }
+
+  @Test
+  void keepsItsOutcomesAfterAnUndropAndAReplacement() throws IOException {
+    catalog.upgradeWarehouse();
+    String landed = prepareRequest(nameBatch(beginAppend(writeFile(1, "a")), 1));
+    assertResponse(sendRequest(landed), 200, "");
+    PausedRequest paused = pauseRequest(server, prepareRequest(beginAppend(writeFile(2, "a"))));
+    catalog.dropTable(TABLE);
+    var unused = catalog.undropTable(TABLE);
+    assertResponse(paused.resumeRequest(), 400, "dropped");
+    assertResponse(sendRequest(landed), 200, "");
+    view.refresh();
+    nameBatch(beginAppend(writeFile(1, "a")), 1).commit();
+    table = catalog.loadTable(TABLE);
+    cleanUpAtAge(EIGHT_DAYS);
+    assertThat(listStagedObjects()).isEmpty();
+    assertThat(readIds()).containsExactly(1);
+
+    paused = pauseRequest(server, prepareRequest(beginAppend(writeFile(3, "a"))));
+    try (TableCreation replacement = catalog.beginReplace(TABLE, DEFINITION)) {
+      replacement.commitWithoutBatchId();
+    }
+    assertResponse(paused.resumeRequest(), 400, "dropped");
+    view = loadView(server, Map.of());
+    nameBatch(beginAppend(writeFile(1, "a")), 1).commit();
+    nameBatch(beginAppend(writeFile(4, "a")), 2).commit();
+    table = catalog.loadTable(TABLE);
+    assertThat(readIds()).containsExactly(4);
   }
 
   @Test

@@ -4,13 +4,16 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
+import io.tablelog.client.BatchGroups;
 import io.tablelog.client.BatchId;
+import io.tablelog.client.OperationMismatchException;
 import io.tablelog.core.engine.TableAccess.Authorization;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.BatchKey;
+import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.GroupMember;
@@ -131,9 +134,26 @@ final class AppendCommit {
     return false;
   }
 
+  /** Throws {@link IllegalArgumentException} if another operation has committed the batch id. */
   private boolean isBatchCommitted() {
-    return batchId.isPresent()
-        && Transfers.awaitResult(findOutcome(createBatchKey(batchId.get()))).isPresent();
+    Optional<BatchRecord> original =
+        batchId.flatMap(id -> Transfers.awaitResult(findBatch(createBatchKey(id))));
+    if (original.isEmpty()) {
+      return false;
+    }
+    try {
+      var unused =
+          Transfers.awaitResult(
+              BatchGroups.confirmDuplicate(
+                  engine,
+                  engine.getName(),
+                  batchId.orElseThrow(),
+                  OPERATION,
+                  original.get().getVersion()));
+    } catch (OperationMismatchException mismatch) {
+      throw new IllegalArgumentException(mismatch.getMessage(), mismatch);
+    }
+    return true;
   }
 
   /** The files of a rerun hold copies of committed rows, which a purge would otherwise leave. */
@@ -336,8 +356,12 @@ final class AppendCommit {
     }
   }
 
-  /** Yields the source id of a committed batch, from a state at least as new as {@link #head}. */
   private CompletableFuture<Optional<String>> findOutcome(BatchKey key) {
+    return findBatch(key).thenApply(batch -> batch.map(BatchRecord::getSourceId));
+  }
+
+  /** Yields a committed batch, from a state at least as new as {@link #head}. */
+  private CompletableFuture<Optional<BatchRecord>> findBatch(BatchKey key) {
     return engine
         .readSnapshot(
             ReadRequest.newBuilder()
@@ -349,9 +373,7 @@ final class AppendCommit {
                 .build())
         .thenApply(
             response ->
-                Optional.of(response)
-                    .filter(ReadResponse::hasBatch)
-                    .map(found -> found.getBatch().getSourceId()));
+                Optional.of(response).filter(ReadResponse::hasBatch).map(ReadResponse::getBatch));
   }
 
   private BatchKey createBatchKey(BatchId id) {
