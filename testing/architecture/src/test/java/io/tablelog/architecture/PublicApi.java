@@ -28,7 +28,9 @@ final class PublicApi {
   /** The types that the manual shows, relative to {@code io.tablelog}. */
   private static final List<String> ENTRY_POINTS =
       List.of(
+          "client.Backup",
           "client.Catalog",
+          "client.ReplicaPromotion",
           "client.TablelogException",
           "core.cleanup.ClockSkewException",
           "core.expression.Predicates",
