@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.CommitConflictException;
@@ -16,6 +17,8 @@ import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.data.input.RowSource;
+import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.revert.RevertResult;
 import io.tablelog.sequencer.ChangeBatch;
@@ -32,10 +35,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@link ChangeFeedModelTest} has the sequential histories. */
 @Tag("slow")
@@ -254,7 +260,13 @@ final class RevertTest extends WarehouseTest {
   void refusesVersionThatExpiresJustBeforeItsPin() {
     long version = engine.deleteRows(table, "id = 1").commitWithoutBatchId().version();
     // The first log object opens the lease, and the second extends its pin.
-    assertThatThrownBy(() -> revertAfter("log/", version, () -> {}, this::expireVersions))
+    assertThatThrownBy(
+            () ->
+                runAfter(
+                    "log/",
+                    other -> engine.revertVersion(other, version),
+                    () -> {},
+                    this::expireVersions))
         .isInstanceOf(VersionUnavailableException.class);
     assertThat(readTable()).containsExactly("2|0", "3|0");
   }
@@ -305,16 +317,72 @@ final class RevertTest extends WarehouseTest {
     assertThat(readTable()).containsExactly("1|900", "2|0", "3|0");
   }
 
+  /**
+   * Rows 1 and 2 return with lineage that the merge has never seen, and row 3 with the lineage that
+   * it has examined.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runningMergeSeesTheRowsThatReturn(boolean compacts) {
+    long update = updateRow(1, 5);
+    long delete = engine.deleteRows(table, "id = 2").commitWithoutBatchId().version();
+    RowSource source = createSource(createRow(1, 7), createRow(2, 7), createRow(3, 7));
+    JobResult merge =
+        runAfter(
+            "/data/",
+            other -> engine.mergeRows(other, source, List.of("id")).commitWithoutBatchId(),
+            () -> revertCommits(compacts, update, delete, updateRow(3, 5)));
+    assertThat(readTable()).containsExactly("1|7", "2|7", "3|7");
+    assertThat(engine.readChangedRows(table, merge.version() - 1, merge.version()))
+        .filteredOn(row -> !row.type().isAddition())
+        .extracting(row -> row.values().get("n"))
+        .containsExactly(0, 0, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runningUpdateEvaluatesTheRowsThatReturn(boolean compacts) {
+    long update = updateRow(1, 5);
+    long delete = engine.deleteRows(table, "id = 2").commitWithoutBatchId().version();
+    runAfter(
+        "/data/",
+        other -> engine.updateRows(other, Map.of("n", "n + 1"), "id > 0").commitWithoutBatchId(),
+        () -> revertCommits(compacts, update, delete, updateRow(3, 5)));
+    assertThat(readTable()).containsExactly("1|1", "2|1", "3|1");
+  }
+
+  @Test
+  void runningCompactionKeepsARevert() {
+    long version = updateRow(1, 5);
+    CompactionOptions options = CompactionOptions.DEFAULT.withRewriteAll(true);
+    runAfter(
+        "/data/",
+        other -> engine.createCompactor(other, options).runPass(),
+        () -> engine.revertVersion(table, version));
+    assertThat(readTable()).containsExactly("1|0", "2|0", "3|0");
+    assertThat(table.verifyTable().problems()).isEmpty();
+  }
+
+  private void revertCommits(boolean compacts, long... versions) {
+    for (long version : versions) {
+      engine.revertVersion(table, version);
+    }
+    if (compacts) {
+      compactFiles();
+    }
+  }
+
   private void expireVersions() {
     table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO).withErasesNow(true));
   }
 
   private RevertResult revertAfter(long version, Runnable... actions) {
-    return revertAfter("/data/", version, actions);
+    return runAfter("/data/", other -> engine.revertVersion(other, version), actions);
   }
 
   /** Runs one of {@code actions} before each of the first uploads that have {@code keyPart}. */
-  private RevertResult revertAfter(String keyPart, long version, Runnable... actions) {
+  @CanIgnoreReturnValue
+  private <T> T runAfter(String keyPart, Function<Table, T> job, Runnable... actions) {
     Queue<Runnable> pendingActions = new ConcurrentLinkedQueue<>(List.of(actions));
     Set<Object> seenKeys = new HashSet<>();
     ObjectStore store = new LocalObjectStore(directory.resolve("warehouse"));
@@ -335,7 +403,7 @@ final class RevertTest extends WarehouseTest {
             });
     try (store;
         Catalog other = Catalog.builder().setObjectStore(interceptedStore).build()) {
-      RevertResult result = engine.revertVersion(other.loadTable("t"), version);
+      T result = job.apply(other.loadTable("t"));
       assertThat(pendingActions).isEmpty();
       return result;
     }
