@@ -242,6 +242,16 @@ final class RevertTest extends WarehouseTest {
   }
 
   @Test
+  void refusesUndrop() {
+    catalog.dropTable("t");
+    catalog.undropTable("t");
+    Table undropped = catalog.loadTable("t");
+    assertThatThrownBy(() -> engine.revertVersion(undropped, undropped.getSnapshot().getVersion()))
+        .hasMessageContaining("part of an undrop");
+    assertThat(readTable()).containsExactly("1|0", "2|0", "3|0");
+  }
+
+  @Test
   void pinsTheVersionWhoseRowsItBringsBack() {
     long version = engine.deleteRows(table, "id > 0").commitWithoutBatchId().version();
     revertAfter(

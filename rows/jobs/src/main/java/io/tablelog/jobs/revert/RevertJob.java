@@ -83,6 +83,7 @@ public final class RevertJob extends TableJob {
         headVersion);
     Change reverted =
         Streams.stream(table.readChanges(version - 1, version, Predicates.alwaysTrue()))
+            .filter(commit -> !RevertRules.isUndrop(commit.entry()))
             .findFirst()
             .orElseThrow(
                 () -> new IllegalArgumentException("Version " + version + " is part of an undrop"));

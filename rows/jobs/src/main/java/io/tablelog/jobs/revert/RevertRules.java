@@ -77,6 +77,11 @@ final class RevertRules {
             .formatted(version));
   }
 
+  /** The feed shows an undrop as the insertion of all rows, so its revert would delete them. */
+  static boolean isUndrop(HistoryEntry entry) {
+    return entry.kind() == HistoryEntry.Kind.RESTORE && entry.operation().equals("undrop");
+  }
+
   private static boolean isUpsert(HistoryEntry entry) {
     return !entry.members().isEmpty()
         && entry.members().stream().allMatch(member -> member.operation().equals("upsert"));
