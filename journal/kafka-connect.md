@@ -30,3 +30,6 @@ after four refused commits of stale tasks. After a reset of the offsets through 
 | The buffer's size ignored absent columns, so a backlog for a wide table could exceed the size limit of a change batch. | Each column counts 8 bytes for each record. |
 
 Not run: a real Debezium connector, Avro or Protobuf converters, other Kafka versions, and a comparison with Iceberg's sink.
+
+**After a forced promotion** the table's offsets are behind the consumer group's, so tasks read the lost records again. A partition with no batch in the replica resumed at the group's offset
+and skipped them. It is now refused unless it starts at 0. Iceberg's Spark sink had the same fault with its checkpoint, so a promoted table requires each epoch's predecessor.

@@ -72,6 +72,11 @@ public final class TableIdentity {
     return formatId("", incarnation);
   }
 
+  /** Returns whether the table was a replica, which may lack the last commits of its source. */
+  public boolean isPromoted() {
+    return !promotionId.isEmpty();
+  }
+
   /** Returns whether {@code tableId} is the current id or a former one. */
   public boolean hasId(String tableId) {
     return tableId.equals(getId()) || findFormer(tableId).isPresent();

@@ -23,6 +23,9 @@ final class PartitionBuffer {
   /** Where the consumer group started, which applies while the table stores no offset. */
   private OptionalLong firstOffset = OptionalLong.empty();
 
+  /** The consumer group may be past records that only a promoted table's source had. */
+  private boolean mustStartAtZero;
+
   private long minimumNextOffset;
   private long byteCount;
 
@@ -40,7 +43,10 @@ final class PartitionBuffer {
   /** Reads the position, and returns the offset to which the consumer must seek, if any. */
   OptionalLong loadPosition(Table table, String currentTopicId) {
     checkTopicId(currentTopicId);
-    position = StoredPosition.resumePosition(table, writerId, currentTopicId);
+    StoredPosition stored = StoredPosition.resumePosition(table, writerId, currentTopicId);
+    mustStartAtZero =
+        stored.lastBatch().equals(PreviousBatch.NONE) && table.getIdentity().isPromoted();
+    position = stored;
     emptyRowByteCount = (long) Long.BYTES * table.getDefinition().getSchema().getFields().size();
     OptionalLong storedOffset = position.findNextOffset();
     OptionalLong nextOffset = storedOffset.isPresent() ? storedOffset : firstOffset;
@@ -59,6 +65,9 @@ final class PartitionBuffer {
     firstOffset = OptionalLong.of(firstOffset.orElse(offset));
     if (position == null) {
       return;
+    }
+    if (mustStartAtZero && firstOffset.getAsLong() > 0) {
+      throw StoredPosition.createPromotionError(writerId, firstOffset.getAsLong());
     }
     if (offset < minimumNextOffset) {
       throw StoredPosition.createRegressionError(writerId, offset, minimumNextOffset);

@@ -71,7 +71,8 @@ final class RecordDecoder {
         addEvent(ConnectValues.listMembers(record.value()), changes);
       }
     } else if (record.value() != null) {
-      changes.addUpsert(ConnectValues.convertRow(columns, record.value(), (name, value) -> false));
+      changes.addUpsert(
+          ConnectValues.convertRow(columns, record.value(), (name, value) -> isPlaceholder(value)));
     } else if (record.key() instanceof Struct || record.key() instanceof Map) {
       changes.addDelete(convertKey(record.key()));
     } else {

@@ -61,6 +61,12 @@ record StoredPosition(String writerId, PreviousBatch lastBatch) {
             .formatted(offset, writerId, expectedOffset, REMEDY));
   }
 
+  static ConnectException createPromotionError(String writerId, long offset) {
+    return new ConnectException(
+        "The table is a promoted replica with no batch of writerId=%s, so it may lack the records before offset %s. %s"
+            .formatted(writerId, offset, REMEDY));
+  }
+
   static String formatSourceId(String topicId, long firstOffset, long endOffset) {
     return topicId + ":" + firstOffset + "-" + endOffset;
   }

@@ -3,8 +3,12 @@ package io.tablelog.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tablelog.client.Backup;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.ReplicaPromotion;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,7 +19,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -150,6 +156,30 @@ class ExactlyOnceTest extends SinkFixture {
 
     assertThatThrownBy(worker::drainRecords).hasMessageContaining("dropped");
     assertThat(lookUpRows(2)).isEmpty();
+  }
+
+  @Test
+  void refusesTheConsumerGroupsOffsetIfAPromotedReplicaLacksThePartition(@TempDir Path directory) {
+    createTable("append", "id bigint");
+    produceValue(Map.of("id", 1));
+    produceValue(Map.of("id", 2));
+    try (Catalog source = catalog) {
+      catalog = Catalog.openWarehouse(directory.toString());
+      try (Backup backup = Backup.openBackup(source, "users", catalog)) {
+        backup.copyChanges();
+      }
+    }
+    ReplicaPromotion.findReplica(catalog, "users").promoteWithoutFence();
+    table = catalog.loadTable("users");
+    properties.put("tablelog.warehouse", directory.toString());
+    List<SinkRecord> afterGroupOffset = log.get(PARTITION).subList(1, 2);
+
+    assertThatThrownBy(() -> startWorker().task.put(afterGroupOffset))
+        .hasMessageContaining("promoted replica");
+    storeOffset(0L);
+    startWorker().drainRecords();
+
+    assertThat(List.of(1, 2)).allSatisfy(id -> assertThat(lookUpRows(id)).hasSize(1));
   }
 
   private void storeOffset(Long offset) {

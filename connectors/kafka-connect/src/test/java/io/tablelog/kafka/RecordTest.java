@@ -243,6 +243,17 @@ class RecordTest extends SinkFixture {
   }
 
   @Test
+  void keepsTheValueForAPlaceholderInAFlattenedEvent() {
+    createTable("upsert", "id bigint, name string");
+    produceValue(Map.of("id", 1, "name", "old"));
+    produceValue(Map.of("id", 1, "name", "__debezium_unavailable_value"));
+
+    startWorker().drainRecords();
+
+    assertThat(lookUpRows(1)).containsExactly(Map.of("id", 1L, "name", "old"));
+  }
+
+  @Test
   void routesTopicsToTheirTables() {
     createTable("append", "id bigint");
     Table orders = catalog.createTable("orders", TableDefinition.parseText("id bigint"));

@@ -327,10 +327,36 @@ class IcebergAppendTest extends IcebergAppendFixture {
     assertThat(readIds()).containsExactly(1);
   }
 
+  @Test
+  void refusesAStreamWhoseLastEpochThePromotedReplicaLacks(@TempDir Path replicaWarehouse)
+      throws IOException {
+    try (Catalog replica = Catalog.openWarehouse(replicaWarehouse.toString())) {
+      nameEpoch(beginAppend(writeFile(1, "a")), 0).commit();
+      try (Backup backup = Backup.openBackup(catalog, TABLE, replica)) {
+        backup.copyChanges();
+      }
+      nameEpoch(beginAppend(writeFile(2, "a")), 1).commit();
+      ReplicaPromotion.findReplica(replica, TABLE).promoteWithoutFence();
+      warehouse = replicaWarehouse;
+      catalog = replica;
+      view = loadView(startServer(configureServer()), Map.of());
+
+      assertRefusal(nameEpoch(beginAppend(writeFile(3, "a")), 2)::commit, "lacks epoch 1");
+      nameEpoch(beginAppend(writeFile(2, "a")), 1).commit();
+      nameEpoch(beginAppend(writeFile(3, "a")), 2).commit();
+
+      assertThat(readIds()).containsExactly(1, 2, 3);
+    }
+  }
+
   private static AppendFiles nameEpoch(AppendFiles append) {
+    return nameEpoch(append, 0);
+  }
+
+  private static AppendFiles nameEpoch(AppendFiles append, int epoch) {
     return append
         .set("spark.sql.streaming.queryId", "query")
-        .set("spark.sql.streaming.epochId", "0");
+        .set("spark.sql.streaming.epochId", Integer.toString(epoch));
   }
 
   private static void assertRefusal(ThrowingCallable commit, String message) {

@@ -78,6 +78,7 @@ final class AppendCommit {
   private final TableEngine engine;
   private final Authorization authorization;
   private final Optional<BatchId> batchId;
+  private final Optional<BatchId> previousEpoch;
   private final StagedObject manifestList;
   private TableState head;
 
@@ -87,6 +88,7 @@ final class AppendCommit {
     this.engine = engine;
     this.authorization = authorization;
     this.batchId = request.batchId();
+    this.previousEpoch = request.findPreviousEpoch();
     this.manifestList = StagingArea.parseLocation(engine.getStore(), request.getManifestList());
     this.head = Transfers.awaitResult(engine.confirmHead());
   }
@@ -174,6 +176,9 @@ final class AppendCommit {
   private boolean tryCommit() {
     TableHeader header = head.getHeader();
     checkTable(header);
+    if (!header.getPromotionId().isEmpty()) {
+      previousEpoch.ifPresent(this::checkCommitted);
+    }
     getStagingArea().checkLease(manifestList);
     CompletableFuture<CommitResponse> renewal =
         context.stagingLeases().renewLease(engine.getName(), manifestList.leaseId());
@@ -232,6 +237,15 @@ final class AppendCommit {
         TableProperties.REQUIRE_BATCH_ID,
         AppendRequest.WRITER_ID,
         AppendRequest.BATCH);
+  }
+
+  /** A stream's checkpoint can be ahead of a replica that was promoted without a fence. */
+  private void checkCommitted(BatchId epoch) {
+    checkArgument(
+        Transfers.awaitResult(findBatch(createBatchKey(epoch))).isPresent(),
+        "The table is a promoted replica, and lacks epoch %s of writerId=%s; rewind the stream's checkpoint to the batch after the one that `tablelog writers` shows",
+        epoch.batchNumber(),
+        epoch.writerId());
   }
 
   /** Commits {@code refusal}, unless the request's rows have landed since the attempt began. */

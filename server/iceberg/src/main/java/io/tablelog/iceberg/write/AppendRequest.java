@@ -79,6 +79,14 @@ public record AppendRequest(List<JsonNode> snapshots, Optional<BatchId> batchId)
     return location.substring(warehouseLocation.length(), end);
   }
 
+  /** Returns the batch that must be committed already, as a stream commits every epoch. */
+  Optional<BatchId> findPreviousEpoch() {
+    return batchId
+        .filter(id -> id.batchNumber() > 0)
+        .filter(id -> snapshots.get(0).path("summary").has(SPARK_EPOCH))
+        .map(id -> BatchId.of(id.writerId(), id.batchNumber() - 1));
+  }
+
   /** Returns the location of the last snapshot's manifest list, which covers the earlier ones. */
   String getManifestList() {
     return JsonUtil.getString("manifest-list", Iterables.getLast(snapshots));
