@@ -93,7 +93,8 @@ final class WriterDelays {
    * Returns whether it has reserved the statement's turn, after which the caller advances again.
    */
   boolean reserveIfStarved(Backlog backlog) {
-    if (!delaysGroups && backlog.hasUpserts() && !mayFinishInHold(backlog)) {
+    // The size of a backlog with rewrites does not show whether the groups alone are too much.
+    if (!delaysGroups && backlog.hasUpserts() && !backlog.hasRewrites() && !mayFinishInHold(backlog)) {
       delaysGroups = true;
       reservationEnd = Duration.ZERO;
       rewriteRoundCount++;

@@ -30,6 +30,9 @@ final class ExportBuilder {
 
   private static final int MIN_STATISTICS_COLUMN_COUNT = 4;
 
+  /** Separate requests for the delete files of this many files take two rounds. */
+  private static final int MAX_UNLISTED_FILE_COUNT = 512;
+
   private final ExportedTable table;
   private final TableHeader header;
   private final SnapshotHistory history;
@@ -146,7 +149,11 @@ final class ExportBuilder {
           .loadFiles(entry.getData().getAdded())
           .forEach(file -> recentFiles.add(statistics.projectFile(file)));
     }
-    table.resources().vectors().convertNewVectors(recentFiles, layout);
+    // Beside a sequencer, a listing would delay every load, and rarely find a delete file.
+    if (entries.stream().noneMatch(entry -> entry.getMembersCount() > 0 && entry.getData().getReplacedFileCount() > 0)
+        || recentFiles.size() > MAX_UNLISTED_FILE_COUNT) {
+      table.resources().vectors().convertNewVectors(recentFiles, layout);
+    }
     // The recent files share one manifest, and so one partition specification.
     if (layout.getSpecs().size() > 1
         && recentFiles.stream().mapToInt(file -> layout.getSpec(file).specId()).distinct().count()
