@@ -302,6 +302,14 @@ public final class AsyncTransaction {
   }
 
   /**
+   * Makes holds last for {@code duration}, within their maximum, instead of starting short. For a
+   * transaction whose rounds have stopped shrinking. Internal to Tablelog's modules.
+   */
+  public void setMinHold(Duration duration) {
+    hold.setMinDuration(duration);
+  }
+
+  /**
    * Makes holds cover {@code predicate} instead of the reads, of which a compaction has none.
    * Internal to Tablelog's modules.
    */

@@ -25,6 +25,7 @@ final class HoldState {
 
   private final Scheduler scheduler;
   private Duration maxDuration = Duration.ZERO;
+  private Duration minDuration = Duration.ZERO;
 
   private @Nullable PredicateProto predicate;
   private int lostCount;
@@ -49,6 +50,10 @@ final class HoldState {
     maxDuration = duration;
   }
 
+  synchronized void setMinDuration(Duration duration) {
+    minDuration = duration;
+  }
+
   synchronized void setPredicate(PredicateProto predicate) {
     this.predicate = predicate;
   }
@@ -66,10 +71,12 @@ final class HoldState {
               IntMath.saturatedPow(2, Math.max(0, failedCount + 1 - IN_MEMORY_HOLD_COUNT)));
       request
           .getHoldBuilder()
-          .setDurationMs(Comparators.min(duration, maxDuration).toMillis())
+          .setDurationMs(
+              Comparators.min(Comparators.max(duration, minDuration), maxDuration).toMillis())
           .setAcceptsPreview(acceptsPreview)
           .setIsLogged(failedCount >= IN_MEMORY_HOLD_COUNT)
-          .setIsUnconditional(denialCount >= MAX_DENIAL_COUNT);
+          .setIsUnconditional(
+              denialCount >= MAX_DENIAL_COUNT || minDuration.compareTo(INITIAL_DURATION) > 0);
       if (predicate != null) {
         request.getHoldBuilder().setPredicate(predicate);
       }

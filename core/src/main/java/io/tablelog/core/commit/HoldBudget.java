@@ -32,8 +32,13 @@ final class HoldBudget {
   }
 
   boolean isAvailable() {
+    return isBetweenHolds() && balanceNanos > 0;
+  }
+
+  /** Returns whether the commits that the last hold delayed have had time to land. */
+  boolean isBetweenHolds() {
     updateBalance();
-    return balanceNanos > 0 && balanceTimeNanos - holdEndNanos >= MIN_GAP_NANOS;
+    return balanceTimeNanos - holdEndNanos >= MIN_GAP_NANOS;
   }
 
   /**

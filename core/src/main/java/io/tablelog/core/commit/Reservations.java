@@ -155,7 +155,19 @@ final class Reservations {
 
   /** A holder that had to wait for an older reservation would stall the others for nothing. */
   boolean canGrantHold(LoadedCommit commit) {
-    return budget.isAvailable() && findDelay(commit).isZero();
+    return (budget.isAvailable() || (hasTurnBesideGroups(commit) && budget.isBetweenHolds()))
+        && findDelay(commit).isZero();
+  }
+
+  /** The small compactions that pass such a turn retry so often that they take the whole budget. */
+  private boolean hasTurnBesideGroups(LoadedCommit commit) {
+    return !Timer.isGroupOrSmallCompaction(commit.record().getEntry())
+        && timers.stream()
+            .anyMatch(
+                timer ->
+                    timer.exemptsGroups()
+                        && timer.key().leaseId() == commit.getTransactionLeaseId()
+                        && timer.endNanos() - scheduler.getNanoTime() > 0);
   }
 
   boolean isHeldInMemory() {

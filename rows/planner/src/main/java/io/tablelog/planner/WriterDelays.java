@@ -13,7 +13,8 @@ import java.time.Duration;
  * Decides when a statement delays other writers, and when it gives up. A <em>hold</em> delays all
  * conflicting commits during the last round. The table grants none while other statements' changes
  * are unexamined, so a statement that keeps meeting them also reserves its turn among those. Groups
- * of upserts count as appends, and a turn delays them only if holds cannot succeed.
+ * of upserts pass a turn unless holds cannot succeed, but beside them a turn has the first right to
+ * a hold.
  */
 final class WriterDelays {
   /** After a round this long, a commit would upload its file lists only to be refused. */
@@ -40,6 +41,11 @@ final class WriterDelays {
   /** The last of these holds is 2.4 s long. */
   private static final int LOST_HOLDS_BEFORE_DELAYING_GROUPS = 4;
 
+  /** After this many consecutive rounds with upserts, a statement needs a turn to get its hold. */
+  private static final int MAX_UNRESERVED_UPSERT_ROUND_COUNT = 4;
+
+  private static final int HOLD_ROUND_COUNT = 2;
+
   private final Transaction transaction;
   private final Predicate predicate;
   private final Duration maxHold;
@@ -53,6 +59,7 @@ final class WriterDelays {
   private boolean hasOnlyAppends;
   private boolean delaysGroups;
   private int rewriteRoundCount;
+  private int upsertRoundCount;
   private int yieldedTurnCount;
   private int unshrunkRoundCount;
   private int overlongRoundCount;
@@ -77,6 +84,13 @@ final class WriterDelays {
   void recordRound(long weight, Duration duration, boolean ranInDriver) {
     transaction.requestHold(ranInDriver ? maxHold : Duration.ZERO);
     hasShrunk = weight < MAX_SHRINKING_RATIO * lastRoundWeight;
+    // Each round leaves upserts time for as many changes again, and a lost hold stalls them too.
+    transaction
+        .getAsync()
+        .setMinHold(
+            upsertRoundCount > 0 && !hasShrunk
+                ? duration.multipliedBy(HOLD_ROUND_COUNT)
+                : Duration.ZERO);
     unshrunkRoundCount += hasShrunk || ranInDriver ? 0 : 1;
     lastRoundWeight = weight;
     lastRoundDuration = duration;
@@ -94,7 +108,10 @@ final class WriterDelays {
    */
   boolean reserveIfStarved(Backlog backlog) {
     // The size of a backlog with rewrites does not show whether the groups alone are too much.
-    if (!delaysGroups && backlog.hasUpserts() && !backlog.hasRewrites() && !mayFinishInHold(backlog)) {
+    if (!delaysGroups
+        && backlog.hasUpserts()
+        && !backlog.hasRewrites()
+        && !mayFinishInHold(backlog)) {
       delaysGroups = true;
       reservationEnd = Duration.ZERO;
       rewriteRoundCount++;
@@ -105,7 +122,10 @@ final class WriterDelays {
         && backlog.getWeight() > MIN_YIELDING_GROWTH_RATIO * lastRoundWeight) {
       yieldTurn();
     }
-    if (hasOnlyAppends || maxHold.isZero() || ++rewriteRoundCount < 2) {
+    upsertRoundCount = backlog.hasUpserts() ? upsertRoundCount + 1 : 0;
+    if ((hasOnlyAppends && upsertRoundCount <= MAX_UNRESERVED_UPSERT_ROUND_COUNT)
+        || maxHold.isZero()
+        || ++rewriteRoundCount < 2) {
       return false;
     }
     boolean isBacklogConverging =

@@ -9,9 +9,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
-/** A store in memory that records the reads of data objects, and can pause their uploads. */
+/**
+ * A store in memory that records the reads and uploads of data objects, and can pause their
+ * uploads.
+ */
 final class ObservedStore {
   final Set<String> readKeys = ConcurrentHashMap.newKeySet();
+  final Set<String> uploadedKeys = ConcurrentHashMap.newKeySet();
   private final ObjectStore memory = new MemoryObjectStore(InstantSource.system());
   private volatile CompletableFuture<Void> uploadStart = new CompletableFuture<>();
   private volatile CompletableFuture<Void> resumption = CompletableFuture.completedFuture(null);
@@ -27,6 +31,7 @@ final class ObservedStore {
           if (arguments != null && arguments[0] instanceof String key && key.contains("/data/")) {
             if (method.getName().equals("putObject")) {
               CompletableFuture<Void> resumed = resumption;
+              uploadedKeys.add(key);
               uploadStart.complete(null);
               return resumed.thenCompose(unused -> memory.putObject(key, (byte[]) arguments[1]));
             } else if (method.getName().matches("getObject|getRange")) {

@@ -150,7 +150,9 @@ final class ExportBuilder {
           .forEach(file -> recentFiles.add(statistics.projectFile(file)));
     }
     // Beside a sequencer, a listing would delay every load, and rarely find a delete file.
-    if (entries.stream().noneMatch(entry -> entry.getMembersCount() > 0 && entry.getData().getReplacedFileCount() > 0)
+    if (entries.stream()
+            .noneMatch(
+                entry -> entry.getMembersCount() > 0 && entry.getData().getReplacedFileCount() > 0)
         || recentFiles.size() > MAX_UNLISTED_FILE_COUNT) {
       table.resources().vectors().convertNewVectors(recentFiles, layout);
     }
