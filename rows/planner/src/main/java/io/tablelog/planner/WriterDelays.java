@@ -44,6 +44,7 @@ final class WriterDelays {
   /** After this many consecutive rounds with upserts, a statement needs a turn to get its hold. */
   private static final int MAX_UNRESERVED_UPSERT_ROUND_COUNT = 4;
 
+  private static final Duration MAX_UNRESERVED_UPSERT_TIME = Duration.ofSeconds(5);
   private static final int HOLD_ROUND_COUNT = 2;
 
   private final Transaction transaction;
@@ -88,7 +89,7 @@ final class WriterDelays {
     transaction
         .getAsync()
         .setMinHold(
-            upsertRoundCount > 0 && !hasShrunk
+            isStarvedByUpserts() && !hasShrunk
                 ? duration.multipliedBy(HOLD_ROUND_COUNT)
                 : Duration.ZERO);
     unshrunkRoundCount += hasShrunk || ranInDriver ? 0 : 1;
@@ -123,9 +124,7 @@ final class WriterDelays {
       yieldTurn();
     }
     upsertRoundCount = backlog.hasUpserts() ? upsertRoundCount + 1 : 0;
-    if ((hasOnlyAppends && upsertRoundCount <= MAX_UNRESERVED_UPSERT_ROUND_COUNT)
-        || maxHold.isZero()
-        || ++rewriteRoundCount < 2) {
+    if ((hasOnlyAppends && !isStarvedByUpserts()) || maxHold.isZero() || ++rewriteRoundCount < 2) {
       return false;
     }
     boolean isBacklogConverging =
@@ -143,6 +142,11 @@ final class WriterDelays {
     Transfers.awaitResult(
         transaction.getAsync().reserveRewrites(predicate, duration, delaysGroups));
     return true;
+  }
+
+  private boolean isStarvedByUpserts() {
+    return upsertRoundCount > MAX_UNRESERVED_UPSERT_ROUND_COUNT
+        && clock.elapsed().compareTo(MAX_UNRESERVED_UPSERT_TIME) > 0;
   }
 
   private boolean mayFinishInHold(Backlog backlog) {

@@ -134,6 +134,26 @@ class HoldTest extends ScenarioTest {
   }
 
   @Test
+  void grantsALongHoldBeyondTheBudgetOnlyToATurnBesideGroups() {
+    cluster.startServer("server");
+    loop.awaitResult(upsertRow(openTable()));
+    AsyncTransaction first = beginReader();
+    first.setMinHold(Duration.ofSeconds(4));
+    refuseCommit(first, 1);
+    loop.advanceTime(Duration.ofSeconds(3));
+    assertThat(first.isHolding()).isTrue();
+    loop.advanceTime(Duration.ofSeconds(1));
+
+    AsyncTransaction second = refuseCommit(beginReader(), 1);
+    assertThat(second.isHolding()).isFalse();
+    loop.awaitResult(
+        second.reserveRewrites(
+            READ_ROWS.predicate(), Duration.ofSeconds(10), /* delaysGroups= */ false));
+
+    assertThat(refuseCommit(second, 1).isHolding()).isTrue();
+  }
+
+  @Test
   void holdsTheNamedPartitionsForACompaction() {
     cluster.startServer("server");
     CheckedTable sequencer = openTable();
