@@ -46,6 +46,18 @@ Medians of the last `upserts` run, in ms:
 The remaining 110 ms of the median, and the whole tail, come from compaction. It took 34 holds in 60 s. Each has a GET and two PUTs (210 ms), and the refused group then needs the same again (250 ms).
 So 0.6 s is out of reach while compactions commit by holds.
 
+## The cost of a group, by table size
+
+`experiments/upserts/BatchCost.java` commits groups of 5,000 uniform keys to a sorted table of four columns, in memory and without compaction. It ran on the sequencer of step 2, on a busy host.
+Each cell is the mean of groups 61 to 120, in two alternating runs after one that warmed the JVM.
+
+| Rows | Processor time, ms | Reads | Bytes of rows | Bytes of deleted positions |
+|---|---|---|---|---|
+| 10 million | 143; 128 | 0 | 47,854 | 92,608 (1.9 times) |
+| 100 million | 126; 128 | 0 | 52,539 | 86,496 (1.6 times) |
+
+So the cost is flat while the index fits the heap. A billion rows were not run, the parts of older vectors cost more, and the figures exclude the export's delete files.
+
 ## Open
 
 - The sequencer could commit compactions in its own pipeline, where it has their vectors in memory. By calculation, that hides the whole stall.
