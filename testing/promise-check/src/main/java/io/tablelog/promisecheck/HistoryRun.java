@@ -6,6 +6,7 @@ import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.verify.Verification;
 import io.tablelog.promisecheck.fault.Deployment;
 import io.tablelog.promisecheck.fault.FaultScheduler;
@@ -43,9 +44,12 @@ final class HistoryRun {
   /** Returns the history, which is also written to {@code directory}/history. */
   static History recordHistory(Path directory, RunSettings settings)
       throws IOException, InterruptedException, ExecutionException {
+    if (settings.scenario().hasPrimaryKey()) {
+      return KeyedHistoryRun.recordHistory(directory, settings);
+    }
     Path historyDirectory = Files.createDirectories(directory.resolve("history"));
     try (Deployment deployment = new Deployment(directory, settings)) {
-      createTable(deployment, settings);
+      createTable(deployment, settings, Workload.DEFINITION);
       Map<String, Integer> faultCounts;
       long recoveryNanos;
       List<String> survivors;
@@ -100,9 +104,9 @@ final class HistoryRun {
     return History.readDirectory(historyDirectory);
   }
 
-  private static void createTable(Deployment deployment, RunSettings settings) {
+  static void createTable(Deployment deployment, RunSettings settings, TableDefinition definition) {
     try (Catalog catalog = deployment.openCatalog()) {
-      Table table = catalog.createTable(Workload.TABLE_NAME, Workload.DEFINITION);
+      Table table = catalog.createTable(Workload.TABLE_NAME, definition);
       if (settings.erasure()) {
         table.alterTable(
             SchemaChange.setProperty("retention", Workload.RETENTION.toSeconds() + "s"),
@@ -112,7 +116,7 @@ final class HistoryRun {
     }
   }
 
-  private static void startWorkload(Deployment deployment, Path historyDirectory)
+  static void startWorkload(Deployment deployment, Path historyDirectory)
       throws IOException, InterruptedException {
     deployment.startProcesses(historyDirectory);
     try (Catalog catalog = deployment.openCatalog()) {

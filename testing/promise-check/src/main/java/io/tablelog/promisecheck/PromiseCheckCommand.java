@@ -6,6 +6,7 @@ import io.tablelog.promisecheck.check.HistoryChecker;
 import io.tablelog.promisecheck.check.Violation;
 import io.tablelog.promisecheck.fault.RunSettings;
 import io.tablelog.promisecheck.history.History;
+import io.tablelog.promisecheck.workload.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +32,9 @@ public final class PromiseCheckCommand implements Callable<Integer> {
 
   @Option(names = "--seconds", description = "How long each run injects faults.")
   int seconds = 300;
+
+  @Option(names = "--scenario", description = "The workload: ${COMPLETION-CANDIDATES}.")
+  Scenario scenario = Scenario.FILES;
 
   @Option(names = "--clients", description = "The number of client processes.")
   int clientCount = 5;
@@ -73,7 +77,13 @@ public final class PromiseCheckCommand implements Callable<Integer> {
     for (long seed : seeds) {
       RunSettings settings =
           new RunSettings(
-              seed, Duration.ofSeconds(seconds), clientCount, thinkMillis, profile, erasure);
+              seed,
+              Duration.ofSeconds(seconds),
+              clientCount,
+              thinkMillis,
+              profile,
+              erasure,
+              scenario);
       Path directory = Files.createTempDirectory("promise-check-" + seed + "-");
       System.out.println(settings + " in " + directory);
       if (!checkHistory(HistoryRun.recordHistory(directory, settings))) {

@@ -49,7 +49,7 @@ final class Report {
         "calls=%s versions=%s deleted_objects=%s faults=%s violations=%s"
             .formatted(
                 history.calls().size(),
-                summary.log().size(),
+                summary.log().get(summary.log().size() - 1).version(),
                 summary.deletionNanos().size(),
                 summary.faultCounts().values().stream().mapToInt(Integer::intValue).sum(),
                 violations.size()));

@@ -6,6 +6,7 @@ import io.tablelog.promisecheck.check.HistoryChecker;
 import io.tablelog.promisecheck.check.Violation;
 import io.tablelog.promisecheck.fault.RunSettings;
 import io.tablelog.promisecheck.history.History;
+import io.tablelog.promisecheck.workload.Scenario;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -21,7 +22,8 @@ class PromiseCheckTest {
   @ValueSource(booleans = {false, true})
   void keepsEveryPromiseUnderFaults(
       boolean erasure, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-    RunSettings settings = new RunSettings(1, Duration.ofSeconds(45), 3, 150, "none", erasure);
+    RunSettings settings =
+        new RunSettings(1, Duration.ofSeconds(45), 3, 150, "none", erasure, Scenario.FILES);
 
     History history = HistoryRun.recordHistory(directory, settings);
 

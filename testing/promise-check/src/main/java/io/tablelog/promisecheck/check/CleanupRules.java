@@ -27,7 +27,7 @@ import java.util.concurrent.TimeUnit;
 record CleanupRules(
     RunSummary summary, TableModel model, ObservedVersions observed, Violations violations) {
   /** The product and the store use the wall clock in milliseconds, and calls the monotonic one. */
-  private static final long CLOCK_TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  static final long CLOCK_TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   void checkFiles() {
     Map<String, Long> lastVersionByPath = new HashMap<>();

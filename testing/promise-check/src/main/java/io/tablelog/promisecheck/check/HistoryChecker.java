@@ -3,6 +3,7 @@ package io.tablelog.promisecheck.check;
 import io.tablelog.promisecheck.check.TableModel.Version;
 import io.tablelog.promisecheck.history.Call;
 import io.tablelog.promisecheck.history.History;
+import io.tablelog.promisecheck.history.KeyedRequest.CreateKeyedTable;
 import io.tablelog.promisecheck.history.LogEntry;
 import io.tablelog.promisecheck.history.Outcome;
 import io.tablelog.promisecheck.history.Request.Write;
@@ -21,6 +22,9 @@ public final class HistoryChecker {
 
   /** Returns the violations, of which a correct run has none. */
   public static List<Violation> findViolations(History history) {
+    if (history.calls().get(0).request() instanceof CreateKeyedTable creation) {
+      return KeyedHistoryChecker.findViolations(history, creation.hasSequenceColumn());
+    }
     Violations violations = new Violations();
     List<LogEntry> log = history.summary().log();
     for (int index = 0; index < log.size(); index++) {
@@ -50,17 +54,21 @@ public final class HistoryChecker {
       readRules.checkCall(call);
       cleanupRules.checkCall(call);
       erasureRules.checkCall(call);
-      violations.checkRule(
-          Rule.DOCUMENTED_OUTCOME,
-          !call.hasOutcome(Outcome.UNEXPECTED_ERROR),
-          "The manual does not allow this error",
-          call);
+      checkOutcome(call, violations);
     }
-    checkProgress(history, violations);
+    checkProgress(history, PROGRESS_LABELS, violations);
     return violations.toList();
   }
 
-  private static void checkProgress(History history, Violations violations) {
+  static void checkOutcome(Call call, Violations violations) {
+    violations.checkRule(
+        Rule.DOCUMENTED_OUTCOME,
+        !call.hasOutcome(Outcome.UNEXPECTED_ERROR),
+        "The manual does not allow this error",
+        call);
+  }
+
+  static void checkProgress(History history, Set<String> labels, Violations violations) {
     RunSummary summary = history.summary();
     violations.checkRule(
         Rule.PROGRESS,
@@ -68,7 +76,7 @@ public final class HistoryChecker {
         "A process crashed or did not finish",
         summary.unexpectedExits());
     for (String process : summary.survivors()) {
-      Set<String> missingLabels = new TreeSet<>(PROGRESS_LABELS);
+      Set<String> missingLabels = new TreeSet<>(labels);
       history.calls().stream()
           .filter(call -> call.process().equals(process) && call.hasOutcome(Outcome.OK))
           .filter(

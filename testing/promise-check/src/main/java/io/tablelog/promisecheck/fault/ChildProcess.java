@@ -111,7 +111,7 @@ final class ChildProcess implements AutoCloseable {
     sendSignal(getProcess().toHandle(), signalName);
   }
 
-  /** Returns the maintenance worker of a server, if it has one at this moment. */
+  /** Returns the maintenance worker and the sequencer that a server has at this moment. */
   List<ProcessHandle> listWorkers() {
     return getProcess().children().toList();
   }

@@ -11,7 +11,9 @@ import io.tablelog.client.Catalog;
 import io.tablelog.client.CatalogBuilder;
 import io.tablelog.client.Table;
 import io.tablelog.promisecheck.history.Digest;
+import io.tablelog.promisecheck.history.KeyedRequest.Replica;
 import io.tablelog.promisecheck.workload.ClientProcess;
+import io.tablelog.promisecheck.workload.KeyedWorkload;
 import io.tablelog.promisecheck.workload.Workload;
 import io.tablelog.simulator.FreePorts;
 import io.tablelog.simulator.SimulatorAdmin;
@@ -56,8 +58,16 @@ public final class Deployment implements AutoCloseable {
 
   /** Opens the warehouse in direct mode, without a proxy. */
   public Catalog openCatalog() {
+    return openWarehouse(storage.getWarehouse());
+  }
+
+  public Catalog openReplicaCatalog(Replica replica) {
+    return openWarehouse(KeyedWorkload.getReplicaWarehouse(storage.getWarehouse(), replica));
+  }
+
+  private Catalog openWarehouse(String warehouse) {
     return Catalog.builder()
-        .setWarehouse(storage.getWarehouse())
+        .setWarehouse(warehouse)
         .setServers(List.of(CatalogBuilder.NO_SERVERS))
         .setEnvironment(storage.getEnvironment())
         .build();
@@ -96,6 +106,7 @@ public final class Deployment implements AutoCloseable {
               "--members=" + String.join(",", getServerAddresses()),
               "--advertised-address=" + getServerAddresses().get(index),
               "--retention=" + Workload.RETENTION.toMillis() + "ms",
+              "--sequencer-java-option=-Xmx512m",
               "--cleanup-interval=5s");
       arguments.add(settings.erasure() ? "--worker-java-option=-Xmx512m" : "--no-maintenance");
       startChild(servers, "server-" + index, Main.class, startName -> arguments);
@@ -151,6 +162,7 @@ public final class Deployment implements AutoCloseable {
                 "--cleaner=" + (index < 2),
                 "--purger=" + (index < 2 && settings.erasure()),
                 "--seed=" + Digest.computeDigest(List.of(settings.seed() + startName)).hash(),
+                "--scenario=" + settings.scenario(),
                 "--origin-nanos=" + originNanos,
                 "--think-millis=" + settings.thinkMillis()));
     if (index % 3 != 1) {

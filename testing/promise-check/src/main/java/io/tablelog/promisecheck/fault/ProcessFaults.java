@@ -34,7 +34,7 @@ final class ProcessFaults {
             (index, millis) ->
                 applyMode(
                     mode -> proxies.forEach(proxy -> proxy.setMode(mode)), Mode.RESET, millis)));
-    if (deployment.settings.erasure()) {
+    if (deployment.settings.erasure() || deployment.settings.scenario().hasPrimaryKey()) {
       faults.addAll(createWorkerFaults(servers));
     }
     return faults;

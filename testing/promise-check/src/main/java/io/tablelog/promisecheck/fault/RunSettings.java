@@ -1,5 +1,7 @@
 package io.tablelog.promisecheck.fault;
 
+import com.google.common.base.Preconditions;
+import io.tablelog.promisecheck.workload.Scenario;
 import java.time.Duration;
 
 /**
@@ -17,4 +19,12 @@ public record RunSettings(
     int clientCount,
     long thinkMillis,
     String profile,
-    boolean erasure) {}
+    boolean erasure,
+    Scenario scenario) {
+  public RunSettings {
+    Preconditions.checkArgument(
+        !erasure || scenario != Scenario.SEQUENCED_UPSERTS,
+        "--erasure cannot be used with scenario=%s, whose model does not expire delete markers",
+        scenario);
+  }
+}

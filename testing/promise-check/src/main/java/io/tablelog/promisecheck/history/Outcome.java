@@ -8,11 +8,14 @@ public enum Outcome {
   SOURCE_ID_MISMATCH,
   VERSION_EXPIRED,
   SCHEMA_CHANGED,
+  /** A change batch does not follow its predecessor, or follows a higher number. */
+  OUT_OF_ORDER,
   UNKNOWN,
   UNAVAILABLE,
   VERSION_UNAVAILABLE,
   FILE_MISSING,
   INCOMPLETE_PURGE,
+  REPLICA_PROMOTED,
   /** An error that the manual does not allow for this workload. */
   UNEXPECTED_ERROR,
   /** The process was killed during the call. */
@@ -24,6 +27,7 @@ public enum Outcome {
         || this == LEASE_CLOSED
         || this == SOURCE_ID_MISMATCH
         || this == VERSION_EXPIRED
-        || this == SCHEMA_CHANGED;
+        || this == SCHEMA_CHANGED
+        || this == OUT_OF_ORDER;
   }
 }

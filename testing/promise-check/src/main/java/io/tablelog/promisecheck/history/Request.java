@@ -6,7 +6,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What a client asked for. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS, property = "type")
-public sealed interface Request {
+public sealed interface Request
+    permits KeyedRequest,
+        Request.Write,
+        Request.Read,
+        Request.ReadChanges,
+        Request.FindBatch,
+        Request.RunTask {
   /** The partition argument that selects the whole table. */
   int ALL_PARTITIONS = -1;
 
@@ -16,7 +22,15 @@ public sealed interface Request {
   }
 
   /** A request that commits at most once for its batch. */
-  sealed interface Write extends Request {
+  sealed interface Write extends Request
+      permits CommitFiles,
+          AppendRows,
+          Merge,
+          Overwrite,
+          Restore,
+          KeyedRequest.Upsert,
+          KeyedRequest.AppendKeyedRows,
+          KeyedRequest.ChangeRange {
     Batch batch();
   }
 

@@ -6,9 +6,11 @@ import java.util.Map;
 /**
  * What the coordinator observed after the faults stopped.
  *
- * @param log all commits from version 1, read from storage by a new catalog
+ * @param log all commits from version 1, read from storage by a new catalog; with a primary key,
+ *     one entry without files for each batch of a commit
  * @param deletionNanos when the store first deleted each key, relative to the table root
- * @param dataKeys the data objects that are left after the last cleanup pass
+ * @param dataKeys the data objects that are left after the last cleanup pass; empty with a primary
+ *     key
  * @param recoveryNanos when the last fault ended
  * @param survivors the client processes that were running then
  * @param unexpectedExits the processes that ended although no fault ended them

@@ -2,15 +2,19 @@ package io.tablelog.promisecheck.workload;
 
 import com.google.common.base.Preconditions;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import com.google.common.io.ByteStreams;
+import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.CatalogBuilder;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableUnavailableException;
 import io.tablelog.data.DataEngine;
+import io.tablelog.promisecheck.history.KeyedRequest.Replica;
 import io.tablelog.promisecheck.history.Outcome;
 import io.tablelog.promisecheck.history.Recorder;
+import io.tablelog.promisecheck.history.Request.ReadMode;
 import io.tablelog.promisecheck.history.Response;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -59,6 +63,9 @@ public final class ClientProcess implements Callable<Integer> {
   @Option(names = "--purger", arity = "1")
   boolean purger;
 
+  @Option(names = "--scenario")
+  Scenario scenario = Scenario.FILES;
+
   @Option(names = "--seed")
   long seed;
 
@@ -88,23 +95,64 @@ public final class ClientProcess implements Callable<Integer> {
                 .setMemoryLimit(1L << 30)
                 .build()) {
       Table table = loadTable(catalog);
-      try (ParquetFiles parquetFiles =
-          new ParquetFiles(table.getObjectStore(), temporaryDirectory)) {
-        runWorkload(new Session(catalog, table, engine, recorder, name, originNanos), parquetFiles);
+      Session session = new Session(catalog, table, engine, recorder, name, originNanos);
+      if (scenario.hasPrimaryKey()) {
+        runKeyedWorkload(session);
+      } else {
+        try (ParquetFiles parquetFiles =
+            new ParquetFiles(table.getObjectStore(), temporaryDirectory)) {
+          runFileWorkload(session, parquetFiles);
+        }
       }
     }
     return 0;
   }
 
-  private void runWorkload(Session session, ParquetFiles parquetFiles)
+  private void runFileWorkload(Session session, ParquetFiles parquetFiles)
       throws IOException, InterruptedException {
     FileOperations files = new FileOperations(session, parquetFiles);
     JobOperations jobs = new JobOperations(session);
     ReadOperations reads = new ReadOperations(session, this::openCatalog);
+    runPlans(
+        session,
+        ThreadPlan.createPlans(files, jobs, reads, thinkMillis),
+        List.of(files::appendFile, files::incrementRows, jobs::mergeRows, reads::queryAllRows));
+  }
+
+  /** The processes that run cleanup also copy to both replicas. */
+  private void runKeyedWorkload(Session session) throws IOException, InterruptedException {
+    KeyedWrites writes = new KeyedWrites(session, new JobOperations(session), scenario);
+    KeyedReads reads = new KeyedReads(session);
+    try (Closer closer = Closer.create()) {
+      List<ReplicaCopier> copiers = new ArrayList<>();
+      for (Replica replica : cleaner ? List.of(Replica.values()) : List.<Replica>of()) {
+        Catalog target =
+            Catalog.builder()
+                .setWarehouse(KeyedWorkload.getReplicaWarehouse(warehouse, replica))
+                .setServers(List.of(CatalogBuilder.NO_SERVERS))
+                .setRequestTimeout(Workload.REQUEST_TIMEOUT)
+                .build();
+        closer.register(target::close);
+        copiers.add(new ReplicaCopier(session, replica, target));
+      }
+      runPlans(
+          session,
+          ThreadPlan.createKeyedPlans(writes, reads, copiers, thinkMillis),
+          List.of(
+              random -> writes.upsertPrivateBatch(),
+              writes::appendRows,
+              random -> reads.queryRows(random, ReadMode.LINEARIZABLE),
+              reads::readChangedRows));
+    }
+  }
+
+  private void runPlans(Session session, List<ThreadPlan> plans, List<Operation> progressOperations)
+      throws IOException, InterruptedException {
     Random random = new Random(seed);
     List<Thread> threads = new ArrayList<>();
     for (ThreadPlan plan :
-        ThreadPlan.createPlans(files, jobs, reads, thinkMillis, cleaner, purger)) {
+        Iterables.concat(
+            plans, ThreadPlan.createCleanupPlans(new JobOperations(session), cleaner, purger))) {
       Random threadRandom = new Random(random.nextLong());
       threads.add(new Thread(() -> runThread(session, plan, threadRandom)));
     }
@@ -118,9 +166,7 @@ public final class ClientProcess implements Callable<Integer> {
       Preconditions.checkState(
           !thread.isAlive(), "A call is blocked at %s", Arrays.toString(thread.getStackTrace()));
     }
-    for (Operation operation :
-        List.<Operation>of(
-            files::appendFile, files::incrementRows, jobs::mergeRows, reads::queryAllRows)) {
+    for (Operation operation : progressOperations) {
       while (System.nanoTime() < deadlineNanos) {
         Response response = runOperation(session, operation, random);
         if (response.outcome() == Outcome.OK && !response.duplicate()) {

@@ -8,6 +8,7 @@ import io.tablelog.client.Change;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.CommitOutcomeUnknownException;
 import io.tablelog.client.Committed;
+import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.LeaseClosedException;
 import io.tablelog.client.SourceIdMismatchException;
 import io.tablelog.client.Table;
@@ -44,16 +45,35 @@ public final class Conversions {
   public static List<LogEntry> toLogEntries(Iterable<Change> changes) {
     List<LogEntry> entries = new ArrayList<>();
     for (Change change : changes) {
-      BatchId batch = change.entry().batch();
       entries.add(
           new LogEntry(
               change.entry().version(),
               LogEntry.Kind.valueOf(change.entry().kind().name()),
-              new Batch(batch.writerId(), batch.batchNumber(), batch.sourceId()),
+              toBatch(change.entry().batch()),
               toFileRefs(change.addedFiles()),
               toFileRefs(change.removedFiles())));
     }
     return entries;
+  }
+
+  /** Returns one entry without files for each batch of {@code history}, in their order. */
+  public static List<LogEntry> toBatchEntries(Iterable<HistoryEntry> history) {
+    List<LogEntry> entries = new ArrayList<>();
+    for (HistoryEntry entry : history) {
+      LogEntry.Kind kind = LogEntry.Kind.valueOf(entry.kind().name());
+      List<BatchId> batches =
+          entry.members().isEmpty()
+              ? List.of(entry.batch())
+              : entry.members().stream().map(HistoryEntry.Member::batch).toList();
+      for (BatchId batch : batches) {
+        entries.add(new LogEntry(entry.version(), kind, toBatch(batch), List.of(), List.of()));
+      }
+    }
+    return entries;
+  }
+
+  private static Batch toBatch(BatchId batch) {
+    return new Batch(batch.writerId(), batch.batchNumber(), batch.sourceId());
   }
 
   static List<FileRef> toFileRefs(List<DataFile> files) {

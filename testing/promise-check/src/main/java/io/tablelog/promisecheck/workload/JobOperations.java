@@ -98,9 +98,12 @@ record JobOperations(Session session) {
   }
 
   Response compactFiles(Random random) {
-    CompactionOptions options =
+    return runCompaction(
         CompactionOptions.DEFAULT.withFilter(
-            Conversions.toPredicate(Workload.choosePartition(random)));
+            Conversions.toPredicate(Workload.choosePartition(random))));
+  }
+
+  Response runCompaction(CompactionOptions options) {
     return runTask(
         Task.COMPACT, () -> session.engine.createCompactor(session.table, options).runPass());
   }
@@ -136,7 +139,7 @@ record JobOperations(Session session) {
         });
   }
 
-  private Response runJob(Write request, Job job) {
+  Response runJob(Write request, Job job) {
     Supplier<Response> commit =
         () -> {
           JobResult result = job.commitBatch(Conversions.toBatchId(request.batch()));
@@ -146,13 +149,13 @@ record JobOperations(Session session) {
     return response.outcome() == Outcome.UNKNOWN ? session.recordCall(request, commit) : response;
   }
 
-  private static RedoPolicy choosePolicy(Random random) {
+  static RedoPolicy choosePolicy(Random random) {
     return RedoPolicy.DEFAULT
         .withMaxRoundCount(5)
         .withReservation(Duration.ofSeconds(random.nextInt(3)));
   }
 
-  private static Random createInputRandom(Batch batch) {
+  static Random createInputRandom(Batch batch) {
     return new Random(Digest.computeDigest(List.of(batch)).hash());
   }
 }

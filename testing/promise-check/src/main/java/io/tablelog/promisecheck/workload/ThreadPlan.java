@@ -1,5 +1,6 @@
 package io.tablelog.promisecheck.workload;
 
+import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.promisecheck.history.Request.ReadMode;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,12 +21,7 @@ record ThreadPlan(long thinkMillis, List<Operation> operations) {
   }
 
   static List<ThreadPlan> createPlans(
-      FileOperations files,
-      JobOperations jobs,
-      ReadOperations reads,
-      long thinkMillis,
-      boolean cleaner,
-      boolean purger) {
+      FileOperations files, JobOperations jobs, ReadOperations reads, long thinkMillis) {
     List<ThreadPlan> plans = new ArrayList<>();
     plans.addAll(
         Collections.nCopies(
@@ -64,6 +60,40 @@ record ThreadPlan(long thinkMillis, List<Operation> operations) {
             .addOperation(2, jobs::alterTable)
             .addOperation(1, files::holdTransaction)
             .addOperation(1, random -> jobs.verifyTable()));
+    return plans;
+  }
+
+  static List<ThreadPlan> createKeyedPlans(
+      KeyedWrites writes, KeyedReads reads, List<ReplicaCopier> copiers, long thinkMillis) {
+    List<ThreadPlan> plans = new ArrayList<>();
+    plans.add(new ThreadPlan(thinkMillis).addOperation(1, writes::upsertSharedBatch));
+    plans.add(new ThreadPlan(thinkMillis).addOperation(1, writes::upsertNextBatch));
+    plans.add(new ThreadPlan(thinkMillis).addOperation(1, random -> writes.upsertPrivateBatch()));
+    plans.add(new ThreadPlan(3 * thinkMillis).addOperation(1, writes::appendRows));
+    plans.add(
+        new ThreadPlan(10 * thinkMillis)
+            .addOperation(1, writes::updateOrDeleteRows)
+            .addOperation(1, random -> writes.jobs().runCompaction(CompactionOptions.DEFAULT)));
+    plans.add(
+        new ThreadPlan(2 * thinkMillis)
+            .addOperation(3, random -> reads.queryRows(random, ReadMode.LINEARIZABLE))
+            .addOperation(1, random -> reads.queryRows(random, ReadMode.TIME_TRAVEL))
+            .addOperation(3, reads::lookUpKey));
+    plans.add(new ThreadPlan(5 * thinkMillis).addOperation(1, reads::readChangedRows));
+    plans.add(
+        new ThreadPlan(3000)
+            .addOperation(4, writes.jobs()::restoreVersion)
+            .addOperation(3, random -> writes.jobs().writeCheckpoint())
+            .addOperation(2, writes.jobs()::alterTable)
+            .addOperation(1, random -> writes.jobs().verifyTable()));
+    for (ReplicaCopier copier : copiers) {
+      plans.add(new ThreadPlan(1500).addOperation(1, random -> copier.copyChanges()));
+    }
+    return plans;
+  }
+
+  static List<ThreadPlan> createCleanupPlans(JobOperations jobs, boolean cleaner, boolean purger) {
+    List<ThreadPlan> plans = new ArrayList<>();
     if (cleaner) {
       plans.add(new ThreadPlan(500).addOperation(1, jobs::runCleanup));
     }

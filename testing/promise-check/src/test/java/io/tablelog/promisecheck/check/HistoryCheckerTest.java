@@ -399,7 +399,7 @@ class HistoryCheckerTest {
 
   @Test
   void hasAnomalyForEachRule() {
-    assertThat(ANOMALIES).extracting(Anomaly::expectedRule).containsOnly(Rule.values());
+    assertThat(Stream.concat(ANOMALIES.stream().map(Anomaly::expectedRule), KeyedHistoryCheckerTest.ANOMALIES.stream().map(KeyedHistoryCheckerTest.Anomaly::expectedRule))).containsOnly(Rule.values());
   }
 
   private static void addVector(ExampleHistory history) {

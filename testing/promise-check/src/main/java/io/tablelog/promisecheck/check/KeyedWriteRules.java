@@ -1,0 +1,130 @@
+package io.tablelog.promisecheck.check;
+
+import io.tablelog.promisecheck.history.Batch;
+import io.tablelog.promisecheck.history.Call;
+import io.tablelog.promisecheck.history.KeyedRequest.AppendKeyedRows;
+import io.tablelog.promisecheck.history.KeyedRequest.Upsert;
+import io.tablelog.promisecheck.history.LogEntry;
+import io.tablelog.promisecheck.history.Outcome;
+import io.tablelog.promisecheck.history.Request.Write;
+import io.tablelog.promisecheck.history.Response;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Compares the writes to a table with a primary key, and their responses, with its log. */
+final class KeyedWriteRules {
+  private final KeyedModel model;
+  private final ObservedVersions observed;
+  private final Violations violations;
+  private final Map<String, Long> highestNumberByWriter = new HashMap<>();
+
+  KeyedWriteRules(KeyedModel model, ObservedVersions observed, Violations violations) {
+    this.model = model;
+    this.observed = observed;
+    this.violations = violations;
+  }
+
+  /** Must precede {@link #checkCall}. */
+  void checkLog(List<LogEntry> log) {
+    Set<String> batchKeys = new HashSet<>();
+    for (LogEntry entry : log) {
+      if (entry.kind() == LogEntry.Kind.WRITE || entry.kind() == LogEntry.Kind.RESTORE) {
+        List<Call> calls = model.getCalls(entry.batch());
+        boolean isFirst = batchKeys.add(entry.batch().getKey());
+        violations.checkRule(Rule.UNIQUE_BATCH, isFirst, "The batch was committed twice", entry);
+        violations.checkRule(
+            Rule.REQUESTED_COMMIT, !calls.isEmpty(), "No client sent this batch", entry);
+        if (isFirst && !calls.isEmpty()) {
+          checkEntry(entry, calls);
+        }
+      }
+    }
+  }
+
+  void checkCall(Call call, Write write) {
+    long version = model.getVersion(write.batch());
+    if (call.hasOutcome(Outcome.OK)) {
+      violations.checkRule(
+          Rule.ACKNOWLEDGED_COMMIT,
+          version == call.response().version(),
+          "The log lacks the batch at the acknowledged version",
+          call,
+          version);
+      violations.checkRule(
+          Rule.DUPLICATE_FLAG,
+          call.response().duplicate() || !isCommittedBefore(write.batch(), call),
+          "A rerun was not reported as a duplicate",
+          call);
+    } else if (call.hasOutcome(Outcome.OUT_OF_ORDER)) {
+      violations.checkRule(
+          Rule.WRITER_ORDER,
+          write instanceof Upsert upsert && mayBeOutOfOrder(upsert, call),
+          "A rerun or the writer's next batch was refused",
+          call);
+    } else if (call.hasOutcome(Outcome.CONFLICT)) {
+      violations.checkRule(
+          Rule.JUSTIFIED_CONFLICT,
+          !(write instanceof AppendKeyedRows),
+          "A blind append had a conflict",
+          call);
+    }
+  }
+
+  private void checkEntry(LogEntry entry, List<Call> calls) {
+    List<Call> origins =
+        calls.stream().filter(call -> !call.response().outcome().isRefusal()).toList();
+    violations.checkRule(
+        Rule.FINAL_REFUSAL,
+        !origins.isEmpty(),
+        "Every call of this batch was refused",
+        entry,
+        calls);
+    violations.checkRule(
+        Rule.COMMIT_ORDER,
+        origins.isEmpty()
+            || observed.getHighestBefore(origins.get(0).startNanos()) < entry.version(),
+        "The version was returned before any call that may have committed this batch began",
+        entry,
+        calls);
+    violations.checkRule(
+        Rule.DUPLICATE_FLAG,
+        calls.stream().map(Call::response).filter(KeyedWriteRules::isOriginalCommit).count() <= 1,
+        "Several calls were told that they committed the batch",
+        calls);
+    if (calls.get(0).request() instanceof Upsert upsert) {
+      Batch batch = entry.batch();
+      long highestNumber = highestNumberByWriter.getOrDefault(batch.writerId(), -1L);
+      violations.checkRule(
+          Rule.WRITER_ORDER,
+          upsert.namesPredecessor()
+              ? batch.number() == highestNumber + 1
+              : batch.number() > highestNumber,
+          "A change batch was committed after a higher one, or not after its predecessor",
+          entry,
+          highestNumber);
+      highestNumberByWriter.merge(batch.writerId(), batch.number(), Math::max);
+    }
+  }
+
+  private boolean mayBeOutOfOrder(Upsert upsert, Call call) {
+    Batch batch = upsert.batch();
+    if (upsert.namesPredecessor()) {
+      return batch.number() > 0
+          && !isCommittedBefore(new Batch(batch.writerId(), batch.number() - 1, ""), call);
+    }
+    return model.getVersion(batch) == 0
+        && highestNumberByWriter.getOrDefault(batch.writerId(), -1L) > batch.number();
+  }
+
+  private boolean isCommittedBefore(Batch batch, Call call) {
+    long version = model.getVersion(batch);
+    return version > 0 && version <= observed.getHighestBefore(call.startNanos());
+  }
+
+  private static boolean isOriginalCommit(Response response) {
+    return response.outcome() == Outcome.OK && !response.duplicate();
+  }
+}
