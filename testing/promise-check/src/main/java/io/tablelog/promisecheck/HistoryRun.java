@@ -166,8 +166,7 @@ final class HistoryRun {
     return keys;
   }
 
-  private static void waitUntil(String description, BooleanSupplier condition)
-      throws InterruptedException {
+  static void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
     while (!condition.getAsBoolean()) {
       Preconditions.checkState(

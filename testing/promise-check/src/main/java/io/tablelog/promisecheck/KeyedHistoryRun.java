@@ -45,6 +45,7 @@ final class KeyedHistoryRun {
         DataEngine engine = DataEngine.builder().setTemporaryDirectory(directory).build()) {
       createTableAndReplicas(deployment, settings, recorder);
       HistoryRun.startWorkload(deployment, historyDirectory);
+      waitForServedUpserts(deployment);
       Map<String, Integer> faultCounts = FaultScheduler.injectFaults(deployment, settings);
       long recoveryNanos = System.nanoTime();
       try (Catalog source = deployment.openCatalog();
@@ -82,6 +83,15 @@ final class KeyedHistoryRun {
       }
     }
     return History.readDirectory(historyDirectory);
+  }
+
+  /** The first fault waits for a server's sequencer, through which the first client upserts. */
+  private static void waitForServedUpserts(Deployment deployment) throws InterruptedException {
+    try (Catalog catalog = deployment.openCatalog()) {
+      Table table = catalog.loadTable(Workload.TABLE_NAME);
+      HistoryRun.waitUntil(
+          "an upsert of client-0", () -> !table.listWriterIds("upsert-client-0").isEmpty());
+    }
   }
 
   /** A replica cannot be promoted before its first copy, which faults could prevent. */

@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import io.tablelog.promisecheck.history.Batch;
 import io.tablelog.promisecheck.history.Call;
 import io.tablelog.promisecheck.history.History;
+import io.tablelog.promisecheck.history.KeyedRequest.Revert;
 import io.tablelog.promisecheck.history.LogEntry;
 import io.tablelog.promisecheck.history.Request;
 import io.tablelog.promisecheck.history.Request.Restore;
@@ -75,11 +76,16 @@ final class KeyedModel {
     versionsByBatchKey.put(entry.batch().getKey(), entry.version());
     earliestCommitNanos.set(
         index, Math.max(earliestCommitNanos.get(index), calls.get(0).startNanos()));
-    Request request = calls.get(0).request();
-    states.set(
-        index,
-        request instanceof Restore restore && restore.version() < index
-            ? getState(restore.version())
-            : states.get(index).executeRequest(request));
+    states.set(index, executeRequest(calls.get(0).request(), index));
+  }
+
+  private KeyedState executeRequest(Request request, long version) {
+    if (request instanceof Restore restore && restore.version() < version) {
+      return getState(restore.version());
+    } else if (request instanceof Revert revert && revert.version() < version) {
+      return getState(version)
+          .revertChange(getState(revert.version() - 1), getState(revert.version()));
+    }
+    return getState(version).executeRequest(request);
   }
 }

@@ -8,6 +8,7 @@ import io.tablelog.promisecheck.history.Digest;
 import io.tablelog.promisecheck.history.FeedRow;
 import io.tablelog.promisecheck.history.KeyedRequest.LookUpKey;
 import io.tablelog.promisecheck.history.KeyedRequest.ReadChangedRows;
+import io.tablelog.promisecheck.history.KeyedRequest.Revert;
 import io.tablelog.promisecheck.history.KeyedRow;
 import io.tablelog.promisecheck.history.LogEntry;
 import io.tablelog.promisecheck.history.Outcome;
@@ -147,6 +148,8 @@ record KeyedReadRules(
       return read.version();
     } else if (call.request() instanceof Restore restore) {
       return restore.version();
+    } else if (call.request() instanceof Revert revert) {
+      return revert.version() - 1;
     } else if (call.request() instanceof ReadChangedRows feed) {
       return feed.afterVersion();
     }

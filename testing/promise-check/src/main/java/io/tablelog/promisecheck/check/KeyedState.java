@@ -1,5 +1,8 @@
 package io.tablelog.promisecheck.check;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import io.tablelog.promisecheck.history.Digest;
 import io.tablelog.promisecheck.history.KeyedRequest.AppendKeyedRows;
 import io.tablelog.promisecheck.history.KeyedRequest.ChangeRange;
@@ -15,7 +18,8 @@ import java.util.Map;
 /**
  * The rows and delete markers of one version of a table with a primary key. Immutable.
  *
- * @param markerSequences by id, the sequence value of the delete that the key's last change was
+ * @param markerSequences by id, the highest sequence value of a delete, which later upserts and
+ *     statements keep
  */
 record KeyedState(boolean hasSequenceColumn, List<KeyedRow> rows, Map<Long, Long> markerSequences) {
   Digest computeDigest() {
@@ -50,6 +54,21 @@ record KeyedState(boolean hasSequenceColumn, List<KeyedRow> rows, Map<Long, Long
     return next;
   }
 
+  /** Returns the rows that {@code other} lacks, each as often as it lacks them. */
+  Multiset<KeyedRow> subtractRows(KeyedState other) {
+    return Multisets.difference(HashMultiset.create(rows), HashMultiset.create(other.rows));
+  }
+
+  /**
+   * Returns the state after the revert of a commit that changed {@code before} to {@code after}.
+   */
+  KeyedState revertChange(KeyedState before, KeyedState after) {
+    List<KeyedRow> next = new ArrayList<>(rows);
+    after.subtractRows(before).forEach(next::remove);
+    next.addAll(before.subtractRows(after));
+    return new KeyedState(hasSequenceColumn, next, markerSequences);
+  }
+
   private void applyChange(KeyChange change) {
     KeyedRow row = change.row();
     List<KeyedRow> stored = selectRows(row.id());
@@ -63,7 +82,6 @@ record KeyedState(boolean hasSequenceColumn, List<KeyedRow> rows, Map<Long, Long
       markerSequences.put(row.id(), row.sequence());
       return;
     }
-    markerSequences.remove(row.id());
     long note =
         row.note() == KeyedRow.NULL_NOTE && !stored.isEmpty() ? stored.get(0).note() : row.note();
     rows.add(new KeyedRow(row.partition(), row.id(), row.value(), note, row.sequence()));

@@ -3,6 +3,7 @@ package io.tablelog.promisecheck.check;
 import io.tablelog.promisecheck.history.Batch;
 import io.tablelog.promisecheck.history.Call;
 import io.tablelog.promisecheck.history.KeyedRequest.AppendKeyedRows;
+import io.tablelog.promisecheck.history.KeyedRequest.Revert;
 import io.tablelog.promisecheck.history.KeyedRequest.Upsert;
 import io.tablelog.promisecheck.history.LogEntry;
 import io.tablelog.promisecheck.history.Outcome;
@@ -106,6 +107,19 @@ final class KeyedWriteRules {
           entry,
           highestNumber);
       highestNumberByWriter.merge(batch.writerId(), batch.number(), Math::max);
+    } else if (calls.get(0).request() instanceof Revert revert) {
+      violations.checkRule(
+          Rule.SERIALIZABLE_READ,
+          revert.version() < entry.version()
+              && model
+                  .getState(entry.version() - 1)
+                  .rows()
+                  .containsAll(
+                      model
+                          .getState(revert.version())
+                          .subtractRows(model.getState(revert.version() - 1))),
+          "A version was reverted after another commit had changed one of its rows",
+          entry);
     }
   }
 

@@ -21,6 +21,9 @@ public final class FaultScheduler {
   private static final int MAX_FAULT_MILLIS = 5000;
   private static final int MAX_GAP_MILLIS = 6000;
 
+  /** With shorter gaps between server faults, a sequencer seldom lives to commit a batch. */
+  private static final int SEQUENCER_START_MILLIS = 8000;
+
   /** With this duration or more, faults and gaps have their full length. */
   private static final Duration FULL_SCALE_DURATION = Duration.ofMinutes(2);
 
@@ -50,14 +53,17 @@ public final class FaultScheduler {
               scheduler.createSequence(
                   ProcessFaults.createClientFaults(deployment),
                   deployment.clients.size(),
+                  0,
                   random.nextLong()),
               scheduler.createSequence(
                   ProcessFaults.createServerFaults(deployment),
                   deployment.servers.size(),
+                  settings.scenario().hasPrimaryKey() ? SEQUENCER_START_MILLIS : 0,
                   random.nextLong()),
               scheduler.createSequence(
                   new StorageFaults(deployment).createFaults(),
                   Deployment.STORAGE_NODE_COUNT,
+                  0,
                   random.nextLong()));
       for (Future<Integer> sequence : executor.invokeAll(sequences)) {
         sequence.get();
@@ -68,7 +74,8 @@ public final class FaultScheduler {
     }
   }
 
-  private Callable<Integer> createSequence(List<Fault> faults, int targetCount, long seed) {
+  private Callable<Integer> createSequence(
+      List<Fault> faults, int targetCount, int minGapMillis, long seed) {
     return () -> {
       Random random = new Random(seed);
       List<Fault> order = new ArrayList<>(faults);
@@ -77,7 +84,7 @@ public final class FaultScheduler {
         if (faultCount % order.size() == 0) {
           Collections.shuffle(order, random);
         }
-        Thread.sleep((long) (timeScale * random.nextInt(MAX_GAP_MILLIS)));
+        Thread.sleep(minGapMillis + (long) (timeScale * random.nextInt(MAX_GAP_MILLIS)));
         Fault fault = order.get(faultCount % order.size());
         int targetIndex = random.nextInt(targetCount);
         long startNanos = System.nanoTime();

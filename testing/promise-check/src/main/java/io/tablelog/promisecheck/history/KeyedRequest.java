@@ -31,6 +31,15 @@ public sealed interface KeyedRequest extends Request {
     }
   }
 
+  /** Reverts all batches of {@code version}. */
+  record Revert(long version) implements KeyedRequest, Write {
+    /** Returns the batch that the history of the table shows for this revert. */
+    @Override
+    public Batch batch() {
+      return new Batch("tablelog.revert", version, "");
+    }
+  }
+
   /** Reads the rows of one key. The response's version is the head after the lookup. */
   record LookUpKey(long id) implements KeyedRequest {}
 

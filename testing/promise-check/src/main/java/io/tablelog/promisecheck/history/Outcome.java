@@ -10,6 +10,8 @@ public enum Outcome {
   SCHEMA_CHANGED,
   /** A change batch does not follow its predecessor, or follows a higher number. */
   OUT_OF_ORDER,
+  /** The version is of a kind that cannot be reverted. */
+  NOT_REVERTIBLE,
   UNKNOWN,
   UNAVAILABLE,
   VERSION_UNAVAILABLE,
@@ -28,6 +30,7 @@ public enum Outcome {
         || this == SOURCE_ID_MISMATCH
         || this == VERSION_EXPIRED
         || this == SCHEMA_CHANGED
-        || this == OUT_OF_ORDER;
+        || this == OUT_OF_ORDER
+        || this == NOT_REVERTIBLE;
   }
 }

@@ -30,7 +30,8 @@ public sealed interface Request
           Restore,
           KeyedRequest.Upsert,
           KeyedRequest.AppendKeyedRows,
-          KeyedRequest.ChangeRange {
+          KeyedRequest.ChangeRange,
+          KeyedRequest.Revert {
     Batch batch();
   }
 

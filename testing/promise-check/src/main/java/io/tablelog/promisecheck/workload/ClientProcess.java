@@ -202,7 +202,10 @@ public final class ClientProcess implements Callable<Integer> {
         .setDirectFallback(directFallback)
         .setOwner(name)
         .setLeaseTimeout(Workload.LEASE_TIMEOUT)
-        .setRequestTimeout(Workload.REQUEST_TIMEOUT)
+        .setRequestTimeout(
+            scenario.hasPrimaryKey() && !directFallback
+                ? Workload.LONG_REQUEST_TIMEOUT
+                : Workload.REQUEST_TIMEOUT)
         .build();
   }
 

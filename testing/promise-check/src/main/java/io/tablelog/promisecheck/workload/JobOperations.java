@@ -130,7 +130,7 @@ record JobOperations(Session session) {
         });
   }
 
-  private Response runTask(Task task, Runnable action) {
+  Response runTask(Task task, Runnable action) {
     return session.recordCall(
         new RunTask(task),
         () -> {

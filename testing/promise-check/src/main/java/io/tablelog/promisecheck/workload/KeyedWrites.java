@@ -1,14 +1,18 @@
 package io.tablelog.promisecheck.workload;
 
 import io.tablelog.client.PredecessorException;
+import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.data.input.RowSource;
+import io.tablelog.jobs.revert.RevertResult;
 import io.tablelog.promisecheck.history.Batch;
 import io.tablelog.promisecheck.history.KeyedRequest.AppendKeyedRows;
 import io.tablelog.promisecheck.history.KeyedRequest.ChangeRange;
 import io.tablelog.promisecheck.history.KeyedRequest.KeyChange;
+import io.tablelog.promisecheck.history.KeyedRequest.Revert;
 import io.tablelog.promisecheck.history.KeyedRequest.Upsert;
 import io.tablelog.promisecheck.history.KeyedRow;
 import io.tablelog.promisecheck.history.Outcome;
+import io.tablelog.promisecheck.history.Request.Task;
 import io.tablelog.promisecheck.history.Response;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +30,8 @@ import java.util.Random;
 record KeyedWrites(Session session, JobOperations jobs, Scenario scenario) {
   static final int ID_COUNT = 150;
   private static final int FIRST_APPENDED_ID = 100;
+  private static final List<String> PARTITIONINGS =
+      List.of("part", "bucket(3, id)", "truncate(50, id)", "truncate(2, part)");
 
   /** Sends a batch of a writer that all processes share, with gaps, reruns and late numbers. */
   Response upsertSharedBatch(Random random) {
@@ -93,6 +99,29 @@ record KeyedWrites(Session session, JobOperations jobs, Scenario scenario) {
                 Map.of("val", "val + 1"),
                 condition,
                 JobOperations.choosePolicy(random)));
+  }
+
+  /** Reverts a recent version. */
+  Response revertVersion(Random random) {
+    Revert revert = new Revert(session.getHighestVersion() - random.nextInt(2));
+    return session.recordCall(
+        revert,
+        () -> {
+          try {
+            RevertResult result =
+                session.engine.revertVersion(
+                    session.table, revert.version(), /* includesAllBatches= */ true);
+            return Response.createCommitted(result.version(), result.duplicate());
+          } catch (IllegalArgumentException e) {
+            return Response.createFailure(Outcome.NOT_REVERTIBLE, 0, e.toString());
+          }
+        });
+  }
+
+  Response changePartitioning(Random random) {
+    String terms = PARTITIONINGS.get(random.nextInt(PARTITIONINGS.size()));
+    return jobs.runTask(
+        Task.ALTER, () -> session.table.alterTable(SchemaChange.setPartitioning(terms)));
   }
 
   private Response commitUpsert(Batch batch, boolean namesPredecessor) {

@@ -399,7 +399,12 @@ class HistoryCheckerTest {
 
   @Test
   void hasAnomalyForEachRule() {
-    assertThat(Stream.concat(ANOMALIES.stream().map(Anomaly::expectedRule), KeyedHistoryCheckerTest.ANOMALIES.stream().map(KeyedHistoryCheckerTest.Anomaly::expectedRule))).containsOnly(Rule.values());
+    assertThat(
+            Stream.concat(
+                ANOMALIES.stream().map(Anomaly::expectedRule),
+                KeyedHistoryCheckerTest.ANOMALIES.stream()
+                    .map(KeyedHistoryCheckerTest.Anomaly::expectedRule)))
+        .containsOnly(Rule.values());
   }
 
   private static void addVector(ExampleHistory history) {

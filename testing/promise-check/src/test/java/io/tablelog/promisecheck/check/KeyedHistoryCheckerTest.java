@@ -22,6 +22,7 @@ import io.tablelog.promisecheck.history.KeyedRequest.Promote;
 import io.tablelog.promisecheck.history.KeyedRequest.ReadChangedRows;
 import io.tablelog.promisecheck.history.KeyedRequest.Replica;
 import io.tablelog.promisecheck.history.KeyedRequest.RerunUpserts;
+import io.tablelog.promisecheck.history.KeyedRequest.Revert;
 import io.tablelog.promisecheck.history.KeyedRequest.Upsert;
 import io.tablelog.promisecheck.history.KeyedRow;
 import io.tablelog.promisecheck.history.LogEntry;
@@ -73,7 +74,9 @@ class KeyedHistoryCheckerTest {
       List.of(
           new Anomaly("a hole in the log", Rule.VALID_LOG, example -> example.log.remove(1)),
           new Anomaly(
-              "a lost member of a group", Rule.ACKNOWLEDGED_COMMIT, example -> {
+              "a lost member of a group",
+              Rule.ACKNOWLEDGED_COMMIT,
+              example -> {
                 example.setCall(21, createUpsert("lost", 0), Response.createCommitted(3, false));
               }),
           new Anomaly(
@@ -105,7 +108,9 @@ class KeyedHistoryCheckerTest {
               Rule.WRITER_ORDER,
               example -> example.commitUnknown(createUpsert("chain", 3))),
           new Anomaly(
-              "a refused rerun", Rule.WRITER_ORDER, example -> example.setCall(32, LATE, OUT_OF_ORDER)),
+              "a refused rerun",
+              Rule.WRITER_ORDER,
+              example -> example.setCall(32, LATE, OUT_OF_ORDER)),
           new Anomaly(
               "a refused successor",
               Rule.WRITER_ORDER,
@@ -115,6 +120,14 @@ class KeyedHistoryCheckerTest {
               Rule.WRITER_ORDER,
               example -> example.setCall(32, createUpsert("gaps", 9), OUT_OF_ORDER)),
           new Anomaly(
+              "a revert of overwritten rows",
+              Rule.SERIALIZABLE_READ,
+              example -> example.addRevert(2, NEW_ROW)),
+          new Anomaly(
+              "a revert that omits a deleted row",
+              Rule.PROMOTED_TABLE,
+              example -> example.addRevert(3, OLD_ROW)),
+          new Anomaly(
               "an append with a conflict",
               Rule.JUSTIFIED_CONFLICT,
               example ->
@@ -122,7 +135,8 @@ class KeyedHistoryCheckerTest {
                       32,
                       new AppendKeyedRows(new Batch("append", 0, ""), List.of()),
                       createFailure(Outcome.CONFLICT))),
-          replaceResponse("two rows of a key", Rule.SNAPSHOT_ROWS, 40, toResult(4, OLD_ROW, NEW_ROW)),
+          replaceResponse(
+              "two rows of a key", Rule.SNAPSHOT_ROWS, 40, toResult(4, OLD_ROW, NEW_ROW)),
           replaceResponse(
               "an omitted column that is lost",
               Rule.SNAPSHOT_ROWS,
@@ -166,7 +180,8 @@ class KeyedHistoryCheckerTest {
               Rule.REPLICA_VERSION,
               60,
               toResult(3, NEW_ROW)),
-          replaceResponse("a row that a replica lacks", Rule.PROMOTED_TABLE, 50, toResult(2, OLD_ROW)),
+          replaceResponse(
+              "a row that a replica lacks", Rule.PROMOTED_TABLE, 50, toResult(2, OLD_ROW)),
           replaceResponse("a batch id that a replica lacks", Rule.PROMOTED_TABLE, 51, toResult(0)),
           replaceResponse(
               "a lost batch that is taken for a duplicate",
@@ -208,14 +223,17 @@ class KeyedHistoryCheckerTest {
       setCall(41, TIME_TRAVEL, toResult(2, OLD_ROW, DELETED_ROW));
       setCall(42, new LookUpKey(1), toResult(4, NEW_ROW));
       setCall(
-          43, new ReadChangedRows(2, 4), Response.createRowFeed(List.of(PREIMAGE, DELETION, POSTIMAGE)));
+          43,
+          new ReadChangedRows(2, 4),
+          Response.createRowFeed(List.of(PREIMAGE, DELETION, POSTIMAGE)));
       setCall(44, TIME_TRAVEL, createFailure(Outcome.VERSION_UNAVAILABLE));
       setCall(50, new Promote(Replica.FORCED), toResult(2, OLD_ROW, DELETED_ROW));
       setCall(
           51,
           new FindPromotedBatches(Replica.FORCED),
           toResult(0, FindPromotedBatches.formatCommit(FIRST.batch(), 2)));
-      setCall(52, new RerunUpserts(Replica.FORCED, List.of(FIRST, SECOND, LATE)), toResult(0, NEW_ROW));
+      setCall(
+          52, new RerunUpserts(Replica.FORCED, List.of(FIRST, SECOND, LATE)), toResult(0, NEW_ROW));
       setCall(53, new CopyReplica(Replica.FORCED), createFailure(Outcome.REPLICA_PROMOTED));
       setCall(60, new Promote(Replica.FENCED), toResult(4, NEW_ROW));
     }
@@ -238,6 +256,14 @@ class KeyedHistoryCheckerTest {
       addMember(upsert);
     }
 
+    /** Commits a revert as version 5, which the fenced replica reports with {@code rows}. */
+    void addRevert(long version, KeyedRow... rows) {
+      Revert revert = new Revert(version);
+      log.add(createEntry(5, LogEntry.Kind.WRITE, revert.batch()));
+      setCall(55, revert, Response.createCommitted(5, false));
+      setResponse(60, toResult(5, (Object[]) rows));
+    }
+
     List<Violation> findViolations() {
       List<Call> timedCalls = new ArrayList<>();
       calls.forEach(
@@ -250,13 +276,17 @@ class KeyedHistoryCheckerTest {
       return HistoryChecker.findViolations(
           new History(
               timedCalls,
-              new RunSummary(log, Map.of(), List.of(), 3000, 6000, 0, survivors, List.of(), Map.of())));
+              new RunSummary(
+                  log, Map.of(), List.of(), 3000, 6000, 0, survivors, List.of(), Map.of())));
     }
   }
 
   @Test
   void acceptsCorrectHistory() {
-    assertThat(new Example().findViolations()).isEmpty();
+    Example example = new Example();
+    assertThat(example.findViolations()).isEmpty();
+    example.addRevert(3, OLD_ROW, DELETED_ROW);
+    assertThat(example.findViolations()).isEmpty();
   }
 
   @TestFactory
