@@ -37,7 +37,7 @@ final class KeyedModel {
   }
 
   long getHeadVersion() {
-    return states.size() - 1;
+    return states.size() - 1L;
   }
 
   boolean hasVersion(long version) {
