@@ -36,11 +36,16 @@ final class CommitCursor implements SplitCursor {
   private volatile long timestampMs;
 
   /** Plans the commits, or throws {@link io.tablelog.client.VersionUnavailableException}. */
-  CommitCursor(TableSplit split, Table table, TableReader reader, List<Field> columns) {
+  CommitCursor(
+      TableSplit split,
+      Table table,
+      TableReader reader,
+      List<Field> columns,
+      List<Field> keyFields) {
     this.split = split;
     this.emittedVersion = split.afterVersion();
     this.requiredVersion = split.throughVersion();
-    this.keyIndexes = findKeyIndexes(reader.getDefinition().getKeyFields(), columns);
+    this.keyIndexes = findKeyIndexes(keyFields, columns);
     List<ChangeSplit> parts =
         ImmutableList.copyOf(
             ChangeFeed.planSplits(table, split.afterVersion(), split.throughVersion()));

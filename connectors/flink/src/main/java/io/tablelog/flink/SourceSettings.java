@@ -15,6 +15,7 @@ import java.util.List;
  *
  * @param version the version that has {@code definition}
  * @param columns the fields to read, with the nullability that the job expects
+ * @param keyFields the fields that the job takes for a primary key, whether or not it reads them
  * @param fileFilter selects the files of the initial snapshot; the job itself filters their rows
  * @param start the position of a job without state
  */
@@ -24,26 +25,33 @@ record SourceSettings(
     long version,
     TableDefinition definition,
     List<Field> columns,
+    List<Field> keyFields,
     Predicate fileFilter,
     SourcePosition start,
     boolean skipsChangeCommits,
     Duration pollInterval)
     implements Serializable {
   SourceSettings withColumns(List<Field> newColumns) {
-    return withScan(List.copyOf(newColumns), fileFilter);
+    return withScan(List.copyOf(newColumns), keyFields, fileFilter);
+  }
+
+  SourceSettings withKeyFields(List<Field> newKeyFields) {
+    return withScan(columns, List.copyOf(newKeyFields), fileFilter);
   }
 
   SourceSettings withFileFilter(Predicate newFileFilter) {
-    return withScan(columns, newFileFilter);
+    return withScan(columns, keyFields, newFileFilter);
   }
 
-  private SourceSettings withScan(List<Field> newColumns, Predicate newFileFilter) {
+  private SourceSettings withScan(
+      List<Field> newColumns, List<Field> newKeyFields, Predicate newFileFilter) {
     return new SourceSettings(
         connection,
         tableReference,
         version,
         definition,
         newColumns,
+        newKeyFields,
         newFileFilter,
         start,
         skipsChangeCommits,

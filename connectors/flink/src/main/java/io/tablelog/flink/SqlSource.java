@@ -34,8 +34,14 @@ final class SqlSource
     this.settings = settings;
   }
 
-  static SqlSource createSource(SourceSettings settings, RowType rowType) {
-    return new SqlSource(settings.withColumns(resolveFields(rowType, settings.columns())));
+  /** Flink plans with the declared key, {@code keyIndexes}, which may differ from the table's. */
+  static SqlSource createSource(SourceSettings settings, RowType rowType, int[] keyIndexes) {
+    List<Field> columns = resolveFields(rowType, settings.columns());
+    List<Field> keyFields =
+        keyIndexes.length == 0
+            ? settings.keyFields()
+            : Arrays.stream(keyIndexes).mapToObj(columns::get).toList();
+    return new SqlSource(settings.withColumns(columns).withKeyFields(keyFields));
   }
 
   /** Returns the declared fields, in their order and with their nullability. */

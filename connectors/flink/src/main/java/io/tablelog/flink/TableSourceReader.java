@@ -110,7 +110,7 @@ final class TableSourceReader<T> implements SourceReader<T, TableSplit> {
       return new FileCursor(split, reader, settings.columns());
     }
     try {
-      return new CommitCursor(split, table, reader, settings.columns());
+      return new CommitCursor(split, table, reader, settings.columns(), settings.keyFields());
     } catch (VersionUnavailableException e) {
       throw settings.createExpiryFailure(split.afterVersion() + 1, e);
     }

@@ -142,6 +142,7 @@ public final class TablelogSource {
             head.getVersion(),
             head.getDefinition(),
             head.getDefinition().getSchema().getFields(),
+            List.copyOf(head.getDefinition().getKeyFields()),
             Predicates.alwaysTrue(),
             resolveStart(table.getId(), head),
             skipsChangeCommits,

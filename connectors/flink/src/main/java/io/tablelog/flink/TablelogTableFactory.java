@@ -121,7 +121,8 @@ public final class TablelogTableFactory
     options.getOptional(ENDING_VERSION).ifPresent(builder::setEndingVersion);
     return SqlSource.createSource(
         builder.loadSettings(context.getConfiguration()),
-        (RowType) context.getPhysicalRowDataType().getLogicalType());
+        (RowType) context.getPhysicalRowDataType().getLogicalType(),
+        context.getPrimaryKeyIndexes());
   }
 
   private static void applyStartingVersion(TablelogSource.Builder builder, String text) {

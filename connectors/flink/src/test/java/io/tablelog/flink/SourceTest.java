@@ -12,12 +12,16 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.testing.Examples;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.table.api.Schema;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.table.api.TableResult;
+import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
+import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.types.Row;
 import org.apache.flink.util.CloseableIterator;
 import org.junit.jupiter.api.Tag;
@@ -152,6 +156,70 @@ class SourceTest extends KeyedTableFixture {
         .extracting(Row::toString)
         .containsExactlyInAnyOrder(
             "-D[1, a, null]", "-U[2, b, null]", "+U[2, a, null]", "+U[3, b, null]");
+  }
+
+  @Test
+  void deletesAVacatedKeyThatOnlyTheJobDeclares() throws Exception {
+    Table keyless =
+        catalog.createTable(
+            "keyless", TableDefinition.parseText("id bigint, tag string, city string"));
+    TableChanges changes = new TableChanges(keyless);
+    changes.appendRows(1, 2, 1);
+    changes.incrementIds();
+    StreamTableEnvironment session = createSession(Map.of());
+    session.executeSql(
+        """
+        CREATE TEMPORARY TABLE declared (label AS UPPER(tag), tag STRING, ID BIGINT PRIMARY KEY NOT ENFORCED)
+        WITH ('connector' = 'tablelog', 'warehouse' = '%s', 'table' = 'keyless',
+          'streaming' = 'false', 'starting-version' = '0')"""
+            .formatted(getWarehouse()));
+    assertThat(
+            session
+                .toChangelogStream(
+                    session.from("declared"),
+                    Schema.newBuilder().primaryKey("ID").build(),
+                    ChangelogMode.upsert())
+                .executeAndCollect(10))
+        .extracting(row -> row.getKind().shortString() + row.getField(2))
+        .containsExactly("+I1", "-D1", "+U2");
+  }
+
+  @Test
+  void deletesCopiedRowsThatNoLongerMatchAFilter() throws Exception {
+    Table copy = createKeyedTable("copy");
+    upsertRow(table, Map.of("id", 1, "tag", "a", "city", "Oslo"));
+    upsertRow(table, Map.of("id", 2, "tag", "b", "city", "Rome"));
+    upsertRow(table, Map.of("id", 1, "city", "Rome"));
+    upsertRow(table, Map.of("id", 2, "city", "Oslo"));
+    createSession(Map.of("parallelism.default", "3"))
+        .executeSql(
+            "INSERT INTO `copy` (id, tag) SELECT id, tag FROM t /*+ OPTIONS('streaming' = 'false', 'starting-version' = '0') */ WHERE city = 'Oslo'")
+        .await();
+    assertThat(readRows(copy)).containsExactly("[2, b, null]");
+  }
+
+  @Test
+  void filtersByDatesAndTimestamps() throws Exception {
+    catalog.createTable(
+        "times", TableDefinition.parseText("x int, d date, ntz timestamp_ntz", "x"));
+    TableEnvironment session = createSession(BATCH_MODE);
+    session
+        .executeSql(
+            """
+            INSERT INTO times VALUES (1, DATE '1500-01-01', TIMESTAMP '1500-01-01 00:00:00.000001'),
+              (2, DATE '1969-12-31', TIMESTAMP '1969-12-31 23:59:59.999999'),
+              (3, DATE '2026-03-29', TIMESTAMP '2026-03-29 02:30:00.000500')""")
+        .await();
+    session.getConfig().setLocalTimeZone(ZoneId.of("Europe/Oslo"));
+    for (String filter :
+        List.of(
+            "d = DATE '1500-01-01' OR d = DATE '1969-12-31' OR d > DATE '2026-03-28'",
+            "ntz = TIMESTAMP '1500-01-01 00:00:00.000001' OR ntz = TIMESTAMP '1969-12-31 23:59:59.999999' OR ntz = TIMESTAMP '2026-03-29 02:30:00.000500'",
+            "ntz < TIMESTAMP '2026-03-29 02:30:00.000501' AND d <= DATE '2026-03-29'")) {
+      assertThat(runQuery(session, "SELECT x FROM times WHERE " + filter))
+          .as(filter)
+          .containsExactlyInAnyOrder("+I[1]", "+I[2]", "+I[3]");
+    }
   }
 
   @Test
