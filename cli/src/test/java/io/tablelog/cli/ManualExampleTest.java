@@ -22,7 +22,8 @@ class ManualExampleTest {
         .containsPattern("Oslo\\W+32.25\\W+Rome\\W+35.50")
         .containsPattern(
             "(?s)Already committed as version 2.*Undropped.*Already committed as version 2")
-        .contains("67.75", "Committed version 5: restored the rows of version 3")
+        .contains(
+            "67.75", "Committed version 4", "Committed version 5: restored the rows of version 3")
         .containsPattern("2\\W+Rome\\W+35.50")
         .contains("day(seen)=2024-03-09, bucket(16, id)=4", "hour(seen)=2024-03-11-08")
         .doesNotContain("2024-03-10")
@@ -58,7 +59,12 @@ class ManualExampleTest {
 
   @Test
   void runsShellExamplesOfOperationGuide(@TempDir Path directory) throws Exception {
-    assertThat(runGuideInOneJvm("operate", directory))
+    String script =
+        Examples.readScript("docs/guides/operate.md")
+            .replace("--dry-run\n", "--dry-run\ntablelog describe users\n");
+
+    assertThat(runScriptInOneJvm(script, directory))
+        .containsPattern("retention\\W+30d")
         .contains(
             "run the purge again with --version",
             "The deleted rows are erased",
@@ -137,13 +143,15 @@ class ManualExampleTest {
   }
 
   private static String runGuideInOneJvm(String name, Path directory) throws Exception {
+    return runScriptInOneJvm(Examples.readScript("docs/guides/" + name + ".md"), directory);
+  }
+
+  private static String runScriptInOneJvm(String script, Path directory) throws Exception {
     return Examples.runScript(
         "\"${arguments[@]}\"",
         directory,
         Processes.buildJavaCommand(
-            List.of("-XX:TieredStopAtLevel=1"),
-            ScriptRunner.class.getName(),
-            List.of(Examples.readScript("docs/guides/" + name + ".md"))));
+            List.of("-XX:TieredStopAtLevel=1"), ScriptRunner.class.getName(), List.of(script)));
   }
 
   private static String runScript(String examples, Path directory) throws Exception {
