@@ -11,6 +11,7 @@ import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.StoredRetention;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.runtime.Listings;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
@@ -23,6 +24,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -32,8 +34,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class BackupTest extends DirectModeFixture {
   private static final CleanupOptions PURGE =
       CleanupOptions.DEFAULT.withRetention(Duration.ZERO).withFullSweep(true).withErasesNow(true);
@@ -220,7 +224,7 @@ class BackupTest extends DirectModeFixture {
     assertThat(findValue("SECRET")).anyMatch(key -> key.contains("/metadata/"));
     appendBatch(table, 2, "SECRET", STAGED_FILE_COUNT);
     appendBatch(table, 3, "kept", 1);
-    removeSecrets();
+    removeFiles(table, "SECRET" + "x".repeat(900));
     table.runCleanup(PURGE);
 
     copyTable();
@@ -382,6 +386,126 @@ class BackupTest extends DirectModeFixture {
     assertThat(promoted.verifyTable().problems()).isEmpty();
   }
 
+  @Test
+  void survivesAnErasureAndASecondCopierAtEveryWriteOfACopy() {
+    for (boolean isFirstCopy : List.of(true, false)) {
+      for (int writeCount = 0; ; writeCount++) {
+        targetStore = new MemoryObjectStore(InstantSource.system());
+        String name = "t" + isFirstCopy + writeCount;
+        Table source = catalog.createTable(name, TestFiles.DEFINITION);
+        if (!isFirstCopy) {
+          copyTable(name, targetStore);
+        }
+        appendBatch(source, 0, "SECRET", 1);
+        source.writeCheckpoint();
+        appendBatch(source, 1, "kept", 1);
+        Runnable erasure =
+            () -> {
+              removeFiles(source, "SECRET");
+              source.runCleanup(PURGE);
+              copyTable(name, targetStore);
+            };
+
+        boolean hasPaused = copyWithPause(name, writeCount, erasure);
+
+        if (!hasPaused) {
+          assertThat(writeCount).isGreaterThan(5);
+          break;
+        }
+        source.runCleanup(PURGE);
+        copyTable(name, targetStore);
+        assertThat(findValue("SECRET")).as(name).isEmpty();
+        assertThat(listKeys(targetStore, name + "/data/")).as(name).hasSize(1);
+        Table promoted = forcePromotion(name);
+        assertThat(listFiles(promoted)).isEqualTo(listFiles(source));
+        assertThat(promoted.verifyTable().problems()).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void copiesAReplacementWithALargeFile() {
+    appendBatch(table, 0, "a", 1);
+    copyTable();
+    byte[] bytes = new byte[5 << 20];
+    new Random(1).nextBytes(bytes);
+    String path;
+    try (TableCreation replacement =
+        catalog.beginReplace("tags", TableDefinition.parseText("x int"))) {
+      path = replacement.getFileAllocator().allocatePath();
+      table.getObjectStore().putObject(path, bytes).join();
+      replacement.addFiles(
+          List.of(
+              DataFile.builder().setPath(path).setByteCount(bytes.length).setRowCount(1).build()));
+      replacement.commitBatch(BatchId.of("replacement", 0));
+    }
+    ReplicaPromotion.findReplica(openCatalog(targetStore), "tags").promoteAfterFence(catalog);
+
+    Table promoted = openCatalog(targetStore).loadTable("tags");
+
+    assertThat(listFiles(promoted)).map(DataFile::getPath).containsExactly(path);
+    assertThat(promoted.getObjectStore().getObject(path).join().orElseThrow().bytes())
+        .isEqualTo(bytes);
+    assertThat(promoted.verifyTable().problems()).isEmpty();
+    assertThatThrownBy(
+            () -> {
+              try (TableCreation late = catalog.beginReplace("tags", TestFiles.DEFINITION)) {
+                late.commitBatch(BatchId.of("replacement", 1));
+              }
+            })
+        .hasMessageContaining("promoted");
+  }
+
+  @Test
+  void changesNoTableOfTheDestinationWarehouse() {
+    appendBatch(table, 0, "a", 1);
+    copyTable();
+    List<String> sourceKeys = listKeys(store, "");
+    assertThatThrownBy(() -> Backup.openBackup(openCatalog(targetStore), "tags", catalog))
+        .hasMessageContaining("tablelog promote");
+    Catalog promoted = forcePromotion().getCatalog();
+    assertThatThrownBy(() -> Backup.openBackup(promoted, "tags", catalog))
+        .hasMessageContaining("holds a table");
+    assertThat(listKeys(store, "")).isEqualTo(sourceKeys);
+
+    targetStore = new MemoryObjectStore(InstantSource.system());
+    Catalog target = openCatalog(targetStore);
+    appendBatch(target.createTable("other", TestFiles.DEFINITION), 0, "b", 2);
+    target.renameTable("other", "tags");
+    List<String> dataKeys = listKeys(targetStore, "other/data/");
+    assertThatThrownBy(this::copyTable).hasMessageContaining("holds a table");
+    assertThat(listKeys(targetStore, "other/data/")).hasSize(2).isEqualTo(dataKeys);
+    assertThat(target.loadTable("tags").getSnapshot().getFileCount()).isEqualTo(2);
+  }
+
+  /**
+   * Copies table {@code name}, and runs {@code action} before the write that follows {@code
+   * writeCount} others. Returns false if the copy has too few writes.
+   */
+  private boolean copyWithPause(String name, int writeCount, Runnable action) {
+    AtomicLong remainingCount = new AtomicLong(writeCount);
+    copyTable(
+        name,
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              if (!method.getName().matches("putObject|createIfAbsent|replaceIfMatch")
+                  || remainingCount.getAndDecrement() != 0) {
+                return method.invoke(targetStore, arguments);
+              }
+              return CompletableFuture.runAsync(action, task -> new Thread(task).start())
+                  .thenCompose(
+                      unused -> {
+                        try {
+                          return (CompletableFuture<?>) method.invoke(targetStore, arguments);
+                        } catch (ReflectiveOperationException e) {
+                          throw new LinkageError(e.getMessage(), e);
+                        }
+                      });
+            }));
+    return remainingCount.get() < 0;
+  }
+
   private static void runUntilStop(StoppingStore<ObjectStore> stopping, Runnable process) {
     try {
       process.run();
@@ -432,9 +556,9 @@ class BackupTest extends DirectModeFixture {
     }
   }
 
-  private void removeSecrets() {
+  private static void removeFiles(Table table, String tag) {
     try (Transaction deletion = table.beginTransaction()) {
-      deletion.removeFiles(deletion.scanFiles(TestFiles.hasTag("SECRET" + "x".repeat(900))));
+      deletion.removeFiles(deletion.scanFiles(TestFiles.hasTag(tag)));
       deletion.commitWithoutBatchId();
     }
   }

@@ -50,6 +50,12 @@ final class FormatModel {
     if (record.getRenewLease().hasEarlierPinnedVersion()) {
       usedWriterFeatures.add("earlier-pins");
     }
+    loop.checkInvariant(
+        !record.hasEntry() || record.getEntry().hasDrop() || !usedWriterFeatures.contains("fence"),
+        "an entry other than a drop follows the fence",
+        headVersion);
+    loop.checkInvariant(
+        !record.hasFence() || usedWriterFeatures.add("fence"), "the table was fenced twice");
     recordUsedFeatures(record.getEntry().getCreate());
     recordUsedFeatures(record.getEntry().getAlter().getDefinition());
     loop.checkInvariant(
