@@ -49,3 +49,15 @@ Fewer files in the hot partition are the remedy. `combine-appends` gives that fo
 |---|---|---|---|
 | 200 rows over 1,000 days | 256 uploads at once instead of 32, while the files total at most 16 MiB | 828; 779 | 451; 398 |
 | 100,000 rows | Columns are encoded concurrently, and a `Double` is not boxed again | 1,196; 816 | 960; 881 |
+
+The second change shows no gain beyond the noise of that host. It was not measured on idle cores.
+
+## Lookups
+
+`experiments/batch-sizes/run ARCHIVE lookups 20000000 1` looks up 100 keys after 100 others, on the same busy cores. Ten unsorted files gave 549 ms at the median and 713 at most.
+After `maintain --once` had clustered them, which took four minutes there, it gave 288 and 480 ms.
+
+## The highest valid load
+
+With a grace of 30 s, the first row of the ladder is valid at `73c88610`: batches take 210 / 508 ms, and plans 148 / 395 ms. The one run at 500,000 rows a second reached its timeout with no figure.
+Upserts, the peak and the other tables of the preset were not run.
