@@ -13,14 +13,15 @@ import io.tablelog.parquet.batch.RowBatch;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
  * An ordered list of upserts and deletes by primary key, which commits atomically. Immutable.
  *
  * <p>It identifies columns by field id, so it stays valid when a column is added, renamed or
- * widened. It is refused if a column that it names is dropped, or if the key or the sequence column
- * changes.
+ * widened. A column or a struct member that is added later keeps its stored values. It is refused
+ * if a column that it names is dropped, or if the key or the sequence column changes.
  */
 public final class ChangeBatch {
   /** The limit on the changes of one batch. */
@@ -37,8 +38,8 @@ public final class ChangeBatch {
   /** The columns in the order of {@link #listColumns}. An omitted value is null. */
   private final RowBatch rows;
 
-  /** The distinct sets of indexes of the columns that upserts name. */
-  private final List<BitSet> columnSets;
+  /** The distinct sets of fields that upserts name. */
+  private final List<NamedFields> columnSets;
 
   /** For each change, {@link #DELETE} or an index into {@link #columnSets}. */
   private final ImmutableIntArray operations;
@@ -48,7 +49,7 @@ public final class ChangeBatch {
   ChangeBatch(
       TableDefinition definition,
       RowBatch rows,
-      List<BitSet> columnSets,
+      List<NamedFields> columnSets,
       ImmutableIntArray operations) {
     this.definition = definition;
     this.rows = rows;
@@ -63,7 +64,7 @@ public final class ChangeBatch {
    * @throws IllegalArgumentException if the table has no primary key
    */
   public static ChangeBatchBuilder builder(TableDefinition definition) {
-    return new ChangeBatchBuilder(definition);
+    return new ChangeBatchBuilder(definition, /* checksValues= */ true);
   }
 
   /** Decodes the result of {@link #toBytes}, or throws {@link IllegalArgumentException}. */
@@ -125,8 +126,17 @@ public final class ChangeBatch {
     return rows;
   }
 
-  List<BitSet> getColumnSets() {
+  List<NamedFields> getColumnSets() {
     return columnSets;
+  }
+
+  /** Returns the same changes, in which the struct members whose ids match keep their values. */
+  ChangeBatch omitMembers(IntPredicate isOmitted) {
+    return new ChangeBatch(
+        definition,
+        rows,
+        columnSets.stream().map(named -> named.omitMembers(rows.getFields(), isOmitted)).toList(),
+        operations);
   }
 
   int getOperation(int changeIndex) {
@@ -150,7 +160,7 @@ public final class ChangeBatch {
     }
     BitSet namedColumns = new BitSet();
     namedColumns.set(0, listAddressColumns(definition).size());
-    columnSets.forEach(namedColumns::or);
+    columnSets.forEach(named -> namedColumns.or(named.columns()));
     Schema named = new Schema(namedColumns.stream().mapToObj(rows.getFields()::get).toList());
     Optional<Field> replaced =
         StreamSchemas.findReplacedField(named, current.getSchema())
@@ -170,7 +180,7 @@ public final class ChangeBatch {
   private static boolean hasEvolvedFrom(TableDefinition current, Field field) {
     Type type = current.getSchema().getField(field.id()).type();
     return current
-            .findImportedFieldId(current.getSchema().getParentId(field.id()), field.name())
+            .findFirstFieldId(current.getSchema().getParentId(field.id()), field.name())
             .isPresent()
         && (type.isNested()
             ? type.getClass() == field.type().getClass()

@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,17 +35,25 @@ public final class ChangeBatchBuilder {
   /** For each column of {@link #rows}, its index in the table. */
   private final int[] tableIndexes;
 
-  private final Map<BitSet, Integer> operationsByTableColumns = new HashMap<>();
-  private final List<BitSet> columnSets = new ArrayList<>();
+  private record ColumnSet(BitSet tableColumns, Set<Integer> omittedMemberIds) {}
+
+  /** False for a decoded batch, which may commit under another partitioning than its own. */
+  private final boolean checksValues;
+
+  private final PartitionValues partitionValues;
+  private final Map<ColumnSet, Integer> operationsByColumnSet = new HashMap<>();
+  private final List<NamedFields> columnSets = new ArrayList<>();
   private final ImmutableIntArray.Builder operations = ImmutableIntArray.builder();
   private boolean isBuilt;
 
-  ChangeBatchBuilder(TableDefinition definition) {
+  ChangeBatchBuilder(TableDefinition definition, boolean checksValues) {
+    this.checksValues = checksValues;
     this.definition = definition;
     this.tableColumns = definition.getSchema().getFields();
     this.rows = new RowBatch(ChangeBatch.listColumns(definition));
     this.addressColumnCount = ChangeBatch.listAddressColumns(definition).size();
     this.tableIndexes = rows.getFields().stream().mapToInt(tableColumns::indexOf).toArray();
+    this.partitionValues = new PartitionValues(definition, rows.getFields());
   }
 
   /**
@@ -71,16 +80,27 @@ public final class ChangeBatchBuilder {
    */
   @CanIgnoreReturnValue
   public ChangeBatchBuilder addUpsert(@Nullable Object[] row, BitSet namedColumns) {
-    appendRow(row, namedColumns::get);
-    Integer operation = operationsByTableColumns.get(namedColumns);
+    return addUpsert(row, namedColumns, Set.of());
+  }
+
+  /**
+   * Like the other form, but the struct members with {@code omittedMemberIds} keep their values.
+   */
+  @CanIgnoreReturnValue
+  ChangeBatchBuilder addUpsert(
+      @Nullable Object[] row, BitSet namedColumns, Set<Integer> omittedMemberIds) {
+    appendRow(row, namedColumns::get, /* isWritten= */ true);
+    Integer operation = operationsByColumnSet.get(new ColumnSet(namedColumns, omittedMemberIds));
     if (operation == null) {
       operation = columnSets.size();
-      operationsByTableColumns.put((BitSet) namedColumns.clone(), operation);
+      operationsByColumnSet.put(
+          new ColumnSet((BitSet) namedColumns.clone(), omittedMemberIds), operation);
       BitSet columns = new BitSet();
       for (int column = 0; column < tableIndexes.length; column++) {
         columns.set(column, namedColumns.get(tableIndexes[column]));
       }
-      columnSets.add(columns);
+      columnSets.add(
+          NamedFields.ofColumns(columns).omitMembers(rows.getFields(), omittedMemberIds::contains));
     }
     operations.add(operation);
     return this;
@@ -91,7 +111,11 @@ public final class ChangeBatchBuilder {
    */
   @CanIgnoreReturnValue
   public ChangeBatchBuilder addDelete(@Nullable Object[] row) {
-    appendRow(row, Ints.asList(tableIndexes).subList(0, addressColumnCount)::contains);
+    // With a sequence column, the key is written to a marker in its partition.
+    appendRow(
+        row,
+        Ints.asList(tableIndexes).subList(0, addressColumnCount)::contains,
+        /* isWritten= */ definition.findPrimaryKey().orElseThrow().sequenceFieldId() != 0);
     operations.add(ChangeBatch.DELETE);
     return this;
   }
@@ -109,7 +133,7 @@ public final class ChangeBatchBuilder {
     return rows.getByteCount();
   }
 
-  private void appendRow(@Nullable Object[] row, IntPredicate isNamed) {
+  private void appendRow(@Nullable Object[] row, IntPredicate isNamed, boolean isWritten) {
     checkUsable();
     checkArgument(
         row.length == tableIndexes.length,
@@ -128,7 +152,12 @@ public final class ChangeBatchBuilder {
             "Every change needs a value for the key or sequence column '%s'",
             field.name());
         checkArgument(field.nullable() || !hasValue, "Column '%s' cannot be null", field.name());
+      } else if (checksValues) {
+        JavaValues.checkMapKeys(field, values[column]);
       }
+    }
+    if (checksValues && isWritten) {
+      partitionValues.checkRow(values);
     }
     rows.appendRow(values);
   }

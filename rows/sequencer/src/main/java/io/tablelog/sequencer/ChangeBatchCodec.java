@@ -23,15 +23,19 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a change batch as: a version byte; the table's definition; the number of column sets, and
  * the field ids of each; the number of changes; and a Parquet file with one row for each change,
- * whose last column is the index of its column set, or -1 for a delete. Numbers are varints, and a
- * length precedes each list and byte string.
+ * whose last column is the index of its column set, or -1 for a delete. If an upsert omits struct
+ * members, their field ids follow for each column set. Numbers are varints, and a length precedes
+ * each list and byte string.
  */
 final class ChangeBatchCodec {
   private static final int VERSION = 1;
@@ -46,7 +50,8 @@ final class ChangeBatchCodec {
       output.writeUInt32NoTag(VERSION);
       output.writeMessageNoTag(TableDefinitionCodec.encodeDefinition(batch.getDefinition()));
       output.writeUInt32NoTag(batch.getColumnSets().size());
-      for (BitSet columns : batch.getColumnSets()) {
+      for (NamedFields named : batch.getColumnSets()) {
+        BitSet columns = named.columns();
         output.writeUInt32NoTag(columns.cardinality());
         for (int column : columns.stream().toArray()) {
           output.writeUInt32NoTag(batch.getRows().getFields().get(column).id());
@@ -54,6 +59,14 @@ final class ChangeBatchCodec {
       }
       output.writeUInt32NoTag(batch.getChangeCount());
       output.writeByteArrayNoTag(encodeRows(batch));
+      if (batch.getColumnSets().stream().anyMatch(named -> !named.omittedMemberIds().isEmpty())) {
+        for (NamedFields named : batch.getColumnSets()) {
+          output.writeUInt32NoTag(named.omittedMemberIds().size());
+          for (int memberId : named.omittedMemberIds()) {
+            output.writeUInt32NoTag(memberId);
+          }
+        }
+      }
       output.flush();
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot write a temporary file for a change batch: " + e, e);
@@ -92,8 +105,10 @@ final class ChangeBatchCodec {
       }
       int changeCount = input.readUInt32();
       ChangeBatch.checkSize(changeCount, 0);
-      ChangeBatchBuilder builder = ChangeBatch.builder(definition);
-      openRows(definition, changeCount, input.readByteArray())
+      byte[] content = input.readByteArray();
+      List<Set<Integer>> omittedMemberIds = readOmittedMembers(input, columnSets.size());
+      ChangeBatchBuilder builder = new ChangeBatchBuilder(definition, /* checksValues= */ false);
+      openRows(definition, changeCount, content)
           .readRows(
               (row, position) -> {
                 checkArgument(row[fieldIds.size()] != null, "Change %s has no operation", position);
@@ -102,17 +117,34 @@ final class ChangeBatchCodec {
                 if (operation == ChangeBatch.DELETE) {
                   builder.addDelete(values);
                 } else {
-                  builder.addUpsert(values, columnSets.get(operation));
+                  builder.addUpsert(
+                      values, columnSets.get(operation), omittedMemberIds.get(operation));
                 }
                 checkArgument(
                     builder.getByteCount() <= maxByteCount,
                     "The change batch exceeds maxByteCount=%s",
                     maxByteCount);
               });
-      return builder.build();
+      return builder.build().omitMembers(id -> original.getSchema().findField(id).isEmpty());
     } catch (IOException | DamagedObjectException | IndexOutOfBoundsException e) {
       throw new IllegalArgumentException("The change batch is malformed: " + e.getMessage(), e);
     }
+  }
+
+  private static List<Set<Integer>> readOmittedMembers(CodedInputStream input, int setCount)
+      throws IOException {
+    if (input.isAtEnd()) {
+      return Collections.nCopies(setCount, Set.of());
+    }
+    List<Set<Integer>> sets = new ArrayList<>();
+    while (sets.size() < setCount) {
+      Set<Integer> memberIds = new HashSet<>();
+      for (int remainingCount = input.readUInt32(); remainingCount > 0; remainingCount--) {
+        memberIds.add(input.readUInt32());
+      }
+      sets.add(memberIds);
+    }
+    return sets;
   }
 
   private static byte[] encodeRows(ChangeBatch batch) throws IOException {

@@ -9,10 +9,10 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.StreamSchemas;
 import io.tablelog.parquet.batch.RowBatch;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Concatenates, projects and splits change batches. Internal to Tablelog's modules. */
@@ -29,7 +29,7 @@ public final class ChangeBatchParts {
         parts.stream().mapToLong(ChangeBatch::getChangeCount).sum(),
         parts.stream().mapToLong(ChangeBatch::getByteCount).sum());
     RowBatch rows = new RowBatch(first.getRows().getFields());
-    List<BitSet> columnSets =
+    List<NamedFields> columnSets =
         parts.stream().flatMap(part -> part.getColumnSets().stream()).distinct().toList();
     ImmutableIntArray.Builder operations = ImmutableIntArray.builder();
     for (ChangeBatch part : parts) {
@@ -59,6 +59,14 @@ public final class ChangeBatchParts {
                 .isPresent()
         ? ChangeBatchCodec.decodeBatch(batch.toBytes(), current)
         : batch;
+  }
+
+  /**
+   * Returns {@code batch} for a writer that lacks the nullable struct members {@code memberIds}.
+   * They must be null in its rows, and keep their stored values.
+   */
+  public static ChangeBatch omitMembers(ChangeBatch batch, Set<Integer> memberIds) {
+    return batch.omitMembers(memberIds::contains);
   }
 
   /**

@@ -138,11 +138,11 @@ final class GroupChanges {
         state.applyDelete(sequence);
         continue;
       }
-      BitSet columns = batch.getColumnSets().get(batch.getOperation(index));
+      NamedFields named = batch.getColumnSets().get(batch.getOperation(index));
       if (!state.hasRow()) {
-        checkInsertable(rows.getFields(), columns, keyNumber);
+        checkInsertable(rows.getFields(), named.columns(), keyNumber);
       }
-      state.applyUpsert(rows, index, columns, sequence);
+      state.applyUpsert(rows, index, named, sequence);
     }
   }
 

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts users' rows, which are maps by name, to the objects of {@link ColumnVector}. */
 public final class JavaValues {
+  private static final String EQUAL_KEYS = "Map '%s' has two equal keys";
+
   private JavaValues() {}
 
   /**
@@ -61,7 +63,10 @@ public final class JavaValues {
           (key, item) ->
               converted.put(convertValue(map.key(), key), convertValue(map.value(), item)));
       checkArgument(
-          converted.size() == entries.size(), "Map '%s' has two equal keys", field.name());
+          converted.size() == entries.size()
+              && ValueRules.hasDistinctKeys(map.key().type(), converted.keySet()),
+          EQUAL_KEYS,
+          field.name());
       return converted;
     } else if (type instanceof StructType struct && value instanceof Map<?, ?> members) {
       @Nullable Object[] values = convertRow(struct.fields(), members, new BitSet());
@@ -74,6 +79,26 @@ public final class JavaValues {
     }
     throw new IllegalArgumentException(
         "Field '%s' cannot hold a value of %s".formatted(field, value.getClass()));
+  }
+
+  /** Throws {@link IllegalArgumentException} if a map in a converted value has two equal keys. */
+  static void checkMapKeys(Field field, @Nullable Object value) {
+    Type type = field.type();
+    if (type instanceof MapType map && value instanceof Map<?, ?> entries) {
+      checkArgument(
+          ValueRules.hasDistinctKeys(map.key().type(), entries.keySet()), EQUAL_KEYS, field.name());
+      entries.forEach(
+          (key, item) -> {
+            checkMapKeys(map.key(), key);
+            checkMapKeys(map.value(), item);
+          });
+    } else if (type instanceof ListType list && value instanceof List<?> elements) {
+      elements.forEach(element -> checkMapKeys(list.element(), element));
+    } else if (type instanceof StructType struct && value instanceof List<?> members) {
+      for (int index = 0; index < struct.fields().size(); index++) {
+        checkMapKeys(struct.fields().get(index), members.get(index));
+      }
+    }
   }
 
   private static void checkNullable(Field field) {
@@ -97,6 +122,15 @@ public final class JavaValues {
       }
       Value encoded = Value.of(field.type(), value);
       ValueRules.checkValue(field.type(), encoded);
+      if (field.type().isFloatingPoint()
+          && value instanceof Number
+          && !(value instanceof Double || value instanceof Float)) {
+        // Value.of rounds any number, as the literal of a predicate needs.
+        ValueRules.checkRounding(
+            field.type(),
+            value.toString(),
+            ((Number) encoded.toObject(field.type())).doubleValue());
+      }
       return encoded;
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(

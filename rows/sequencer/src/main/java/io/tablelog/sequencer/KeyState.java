@@ -2,8 +2,9 @@ package io.tablelog.sequencer;
 
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.sequencer.index.StoredRow;
-import java.util.BitSet;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -20,14 +21,18 @@ final class KeyState {
   static final class Upsert {
     final RowBatch rows;
     final int rowIndex;
-    private final BitSet columns;
+    private final NamedFields named;
     private final @Nullable Upsert previous;
 
-    private Upsert(RowBatch rows, int rowIndex, BitSet columns, @Nullable Upsert previous) {
+    private Upsert(RowBatch rows, int rowIndex, NamedFields named, @Nullable Upsert previous) {
       this.rows = rows;
       this.rowIndex = rowIndex;
-      this.columns = columns;
+      this.named = named;
       this.previous = previous;
+    }
+
+    boolean omitsMembers(int column) {
+      return named.partialColumns().get(column);
     }
   }
 
@@ -71,9 +76,9 @@ final class KeyState {
     return changeSequence < sequence;
   }
 
-  void applyUpsert(RowBatch rows, int rowIndex, BitSet columns, long changeSequence) {
-    boolean isComplete = columns.cardinality() == rows.getFields().size();
-    lastUpsert = new Upsert(rows, rowIndex, columns, isComplete ? null : lastUpsert);
+  void applyUpsert(RowBatch rows, int rowIndex, NamedFields named, long changeSequence) {
+    boolean isComplete = named.isComplete(rows.getFields().size());
+    lastUpsert = new Upsert(rows, rowIndex, named, isComplete ? null : lastUpsert);
     hasCompleteUpsert |= isComplete;
     sequence = changeSequence;
   }
@@ -109,16 +114,37 @@ final class KeyState {
 
   /** Returns the last upsert if it names every column, and otherwise null. */
   @Nullable Upsert findCompleteUpsert() {
-    return lastUpsert != null
-            && lastUpsert.columns.cardinality() == lastUpsert.rows.getFields().size()
+    return lastUpsert != null && lastUpsert.named.isComplete(lastUpsert.rows.getFields().size())
         ? lastUpsert
         : null;
   }
 
   /** Returns the last upsert that names a column of {@link ChangeBatch#listColumns}, or null. */
   @Nullable Upsert findUpsert(int column) {
-    Upsert upsert = lastUpsert;
-    while (upsert != null && !upsert.columns.get(column)) {
+    return findUpsert(lastUpsert, column);
+  }
+
+  /** Returns the new value of a struct column, in which each omitted member is as it was before. */
+  @Nullable Object mergeMembers(int column, @Nullable Object oldValue) {
+    Deque<Upsert> partialUpserts = new ArrayDeque<>();
+    Upsert base = findUpsert(column);
+    for (; base != null && base.omitsMembers(column); base = findUpsert(base.previous, column)) {
+      partialUpserts.push(base);
+    }
+    Object value = base == null ? oldValue : base.rows.getColumn(column).getObject(base.rowIndex);
+    for (Upsert upsert : partialUpserts) {
+      value =
+          upsert.named.mergeValues(
+              upsert.rows.getFields().get(column),
+              upsert.rows.getColumn(column).getObject(upsert.rowIndex),
+              value);
+    }
+    return value;
+  }
+
+  private static @Nullable Upsert findUpsert(@Nullable Upsert last, int column) {
+    Upsert upsert = last;
+    while (upsert != null && !upsert.named.columns().get(column)) {
       upsert = upsert.previous;
     }
     return upsert;

@@ -55,7 +55,9 @@ final class MarkerWriter implements AutoCloseable {
                         : createPlaceholder(column))
             .toArray());
     keyColumnCount = addressColumns.size() - 1;
-    addressIndexes = columns.stream().mapToInt(addressColumns::indexOf).toArray();
+    // A lineage column has another name if the table has a column of its name.
+    List<Integer> addressIds = addressColumns.stream().map(Field::id).toList();
+    addressIndexes = columns.stream().mapToInt(column -> addressIds.indexOf(column.id())).toArray();
   }
 
   static MarkerWriter createForKeys(

@@ -119,7 +119,10 @@ final class NewRowWriter {
     ColumnVector values = output.getColumn(column);
     for (int index = 0; index < states.size(); index++) {
       KeyState.Upsert upsert = states.get(index).findUpsert(batchColumns[column]);
-      if (upsert != null) {
+      if (upsert != null && upsert.omitsMembers(batchColumns[column])) {
+        Object oldValue = oldValues == null ? null : oldValues.getColumn(column).getObject(index);
+        values.appendObject(states.get(index).mergeMembers(batchColumns[column], oldValue));
+      } else if (upsert != null) {
         values.appendValue(upsert.rows.getColumn(batchColumns[column]), upsert.rowIndex);
       } else if (oldValues != null) {
         values.appendValue(oldValues.getColumn(column), index);

@@ -11,10 +11,12 @@ import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.storage.MemoryObjectStore;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,6 +97,72 @@ final class ChangeBatchTest {
                     .withMessageContaining(message));
 
     assertThat(ChangeBatch.fromBytes(builder.build().toBytes()).getChangeCount()).isZero();
+  }
+
+  @Test
+  void refusesNumbersThatAFloatingPointColumnWouldChange() {
+    ChangeBatchBuilder builder =
+        ChangeBatch.builder(
+            TableDefinition.parseText("id int, amount double, ratio float")
+                .withPrimaryKey(List.of("id")));
+
+    for (Map<String, ?> row :
+        List.<Map<String, ?>>of(
+            Map.of("id", 1, "amount", (1L << 53) + 1),
+            Map.of("id", 1, "amount", new BigDecimal("1e-400")),
+            Map.of("id", 1, "ratio", (1 << 24) + 1),
+            Map.of("id", 1, "ratio", BigInteger.TEN.pow(50)))) {
+      assertThatIllegalArgumentException().isThrownBy(() -> builder.addUpsert(row));
+    }
+    builder
+        .addUpsert(Map.of("id", 1, "amount", 1L << 53, "ratio", 100_000_010))
+        .addUpsert(Map.of("id", 2, "amount", new BigDecimal("0.1"), "ratio", 0));
+
+    assertThat(builder.build().getChangeCount()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesAPartitionValueOutOfRangeIfItWouldBeWritten() {
+    TableDefinition levels =
+        TableDefinition.parseText("level int, seen bigint", "truncate(1000, level)");
+    ChangeBatchBuilder withMarkers =
+        ChangeBatch.builder(levels.withPrimaryKey(List.of("level"), "seen"));
+    Map<String, ?> row = Map.of("level", Integer.MIN_VALUE, "seen", 1);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> withMarkers.addUpsert(row))
+        .withMessageContaining("partition value");
+    assertThatIllegalArgumentException().isThrownBy(() -> withMarkers.addDelete(row));
+    withMarkers.addUpsert(Map.of("level", -2_147_483_000, "seen", 1));
+
+    assertThat(withMarkers.build().getChangeCount()).isOne();
+    assertThat(
+            ChangeBatch.builder(levels.withPrimaryKey(List.of("level")))
+                .addDelete(row)
+                .build()
+                .getChangeCount())
+        .isOne();
+  }
+
+  @Test
+  void refusesEqualBinaryMapKeys() {
+    ChangeBatchBuilder builder =
+        ChangeBatch.builder(
+            TableDefinition.parseText("id int, maps list<map<binary, int>>")
+                .withPrimaryKey(List.of("id")));
+    byte[] key = {1};
+    List<?> maps = List.of(Map.of(key, 1, key.clone(), 2));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> builder.addUpsert(Map.of("id", 1, "maps", maps)))
+        .withMessageContaining("two equal keys");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> builder.addUpsert(new Object[] {1, maps}, BitSet.valueOf(new long[] {3})))
+        .withMessageContaining("two equal keys");
+    builder.addUpsert(
+        Map.of("id", 1, "maps", List.of(Map.of(new byte[] {1}, 1, new byte[] {2}, 2))));
+
+    assertThat(ChangeBatch.fromBytes(builder.build().toBytes()).getChangeCount()).isOne();
   }
 
   @Test

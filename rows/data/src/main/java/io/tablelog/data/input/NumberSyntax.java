@@ -3,12 +3,12 @@ package io.tablelog.data.input;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.core.io.NumberInput;
-import com.fasterxml.jackson.core.io.NumberOutput;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
 import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Type;
+import io.tablelog.parquet.format.ValueRules;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.regex.Pattern;
@@ -127,32 +127,8 @@ enum NumberSyntax {
         type == PrimitiveType.FLOAT
             ? NumberInput.parseFloat(number, /* useFastParser= */ true)
             : NumberInput.parseDouble(number, /* useFastParser= */ true);
-    checkArgument(Double.isFinite(value), OUT_OF_RANGE);
-    checkRounding(type, number, value);
+    ValueRules.checkRounding(type, number, value);
     return value;
-  }
-
-  /**
-   * Allows the rounding that decimal fractions need, but not that of an integer, nor an underflow.
-   */
-  private static void checkRounding(Type type, String number, double value) {
-    if (value == 0) {
-      checkArgument(new BigDecimal(number).signum() == 0, "it would become 0");
-    }
-    double spacing = type == PrimitiveType.FLOAT ? Math.ulp((float) value) : Math.ulp(value);
-    if (spacing > 1 && number.indexOf('.') < 0 && !hasExponent(number)) {
-      // Programs print a large double as the fewest digits that identify it, followed by zeros.
-      String shortest =
-          type == PrimitiveType.FLOAT
-              ? NumberOutput.toString((float) value, /* useFastWriter= */ true)
-              : NumberOutput.toString(value, /* useFastWriter= */ true);
-      BigDecimal written = new BigDecimal(number);
-      BigDecimal stored = new BigDecimal(value);
-      checkArgument(
-          written.compareTo(stored) == 0 || written.compareTo(new BigDecimal(shortest)) == 0,
-          "it would become %s",
-          stored);
-    }
   }
 
   private static boolean hasExponent(String number) {

@@ -2,14 +2,23 @@ package io.tablelog.parquet.format;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Range;
 import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
+import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The scalars that a table may hold: those of each type that every engine reads alike. */
 public final class ValueRules {
@@ -39,6 +48,51 @@ public final class ValueRules {
       checkString(value.toBytes());
     }
     checkRange(getRange(type), type, value);
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} unless a floating-point column may hold the decimal
+   * {@code number} as its nearest {@code value}. Allows the rounding that fractions need, but not
+   * that of an integer, nor an overflow or underflow.
+   */
+  public static void checkRounding(Type type, String number, double value) {
+    checkArgument(Double.isFinite(value), "it is out of range");
+    if (value == 0) {
+      checkArgument(new BigDecimal(number).signum() == 0, "it would become 0");
+    }
+    double spacing = type == PrimitiveType.FLOAT ? Math.ulp((float) value) : Math.ulp(value);
+    if (spacing > 1 && CharMatcher.anyOf(".eE").matchesNoneOf(number)) {
+      // Programs print a large double as the fewest digits that identify it, followed by zeros.
+      String shortest =
+          type == PrimitiveType.FLOAT
+              ? NumberOutput.toString((float) value, /* useFastWriter= */ true)
+              : NumberOutput.toString(value, /* useFastWriter= */ true);
+      BigDecimal written = new BigDecimal(number);
+      BigDecimal stored = new BigDecimal(value);
+      checkArgument(
+          written.compareTo(stored) == 0 || written.compareTo(new BigDecimal(shortest)) == 0,
+          "it would become %s",
+          stored);
+    }
+  }
+
+  /** A Java map tells apart some keys that are equal in SQL. */
+  public static boolean hasDistinctKeys(Type keyType, Set<?> keys) {
+    return !(keyType.isNested() || keyType.isFloatingPoint() || keyType == PrimitiveType.BINARY)
+        || keys.stream().map(ValueRules::normalizeKey).distinct().count() == keys.size();
+  }
+
+  private static @Nullable Object normalizeKey(@Nullable Object key) {
+    if (key instanceof byte[] bytes) {
+      return ByteBuffer.wrap(bytes);
+    } else if (key instanceof Float || key instanceof Double) {
+      return ((Number) key).doubleValue() + 0.0;
+    } else if (key instanceof Collection<?> elements) {
+      return elements.stream().map(ValueRules::normalizeKey).toList();
+    } else if (key instanceof Map<?, ?> entries) {
+      return normalizeKey(List.of(entries.keySet(), entries.values()));
+    }
+    return key;
   }
 
   static void checkString(byte[] bytes) {

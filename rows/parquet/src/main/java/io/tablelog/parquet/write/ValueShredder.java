@@ -3,15 +3,12 @@ package io.tablelog.parquet.write;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.core.schema.Field;
-import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.StructType;
-import io.tablelog.core.schema.Type;
-import java.nio.ByteBuffer;
+import io.tablelog.parquet.format.ValueRules;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +57,9 @@ final class ValueShredder {
         children.get(index).writeValue(((List<?>) value).get(index), repetitionLevel);
       }
     } else if (value instanceof Map<?, ?> entries) {
-      checkDistinctKeys(entries.keySet());
+      checkArgument(
+          ValueRules.hasDistinctKeys(children.get(0).field.type(), entries.keySet()),
+          "a map has two equal keys");
       writeElements(children.get(0), entries.keySet(), repetitionLevel);
       writeElements(children.get(1), entries.values(), repetitionLevel);
     } else {
@@ -84,28 +83,5 @@ final class ValueShredder {
     for (PageBuffer leaf : leaves) {
       leaf.appendEntry(repetitionLevel, entryDefinitionLevel, null);
     }
-  }
-
-  /** A Java map tells apart some keys that are equal in SQL. */
-  private void checkDistinctKeys(Set<?> keys) {
-    Type type = children.get(0).field.type();
-    if (type.isNested() || type.isFloatingPoint() || type == PrimitiveType.BINARY) {
-      checkArgument(
-          keys.stream().map(ValueShredder::normalizeKey).distinct().count() == keys.size(),
-          "a map has two equal keys");
-    }
-  }
-
-  private static @Nullable Object normalizeKey(@Nullable Object key) {
-    if (key instanceof byte[] bytes) {
-      return ByteBuffer.wrap(bytes);
-    } else if (key instanceof Float || key instanceof Double) {
-      return ((Number) key).doubleValue() + 0.0;
-    } else if (key instanceof Collection<?> elements) {
-      return elements.stream().map(ValueShredder::normalizeKey).toList();
-    } else if (key instanceof Map<?, ?> entries) {
-      return normalizeKey(List.of(entries.keySet(), entries.values()));
-    }
-    return key;
   }
 }
