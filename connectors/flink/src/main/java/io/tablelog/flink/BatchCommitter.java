@@ -41,6 +41,7 @@ final class BatchCommitter implements Committer<PendingBatch> {
   private static final Duration RELEASE_RETRY_PERIOD = Duration.ofSeconds(5);
 
   private final SinkSettings settings;
+  private final List<TargetRead> targetReads;
   private final RunId submissionId;
   private final Supplier<TableClient> openClient;
   private final Set<Long> unreleasedLeaseIds = ConcurrentHashMap.newKeySet();
@@ -53,7 +54,12 @@ final class BatchCommitter implements Committer<PendingBatch> {
   private volatile long lastVersion;
 
   /** {@code submissionId} is the id of the run, before {@link RunId#withWriterOperator}. */
-  BatchCommitter(SinkSettings settings, RunId submissionId, Supplier<TableClient> openClient) {
+  BatchCommitter(
+      SinkSettings settings,
+      List<TargetRead> targetReads,
+      RunId submissionId,
+      Supplier<TableClient> openClient) {
+    this.targetReads = targetReads;
     this.settings = settings;
     this.submissionId = submissionId;
     this.openClient = openClient;
@@ -203,13 +209,18 @@ final class BatchCommitter implements Committer<PendingBatch> {
         && loadTable().findBatch(id).isEmpty()) {
       return FileRecommit.commitCopies(loadTable(), batch.tableId(), files, id);
     }
-    return batch.hasChanges()
-        ? new ChangeCommit(
-                loadTable(),
-                settings.connection().resolveEnvironment(),
-                ChangeCommit.DEFAULT_SHARD_BYTE_COUNT)
-            .commitChunks(files, id)
-        : loadTable().commitFiles(files, id, DefinitionCheck.NONE);
+    ReadValidator validator = new ReadValidator(loadTable(), targetReads, submissionId);
+    if (batch.hasChanges()) {
+      return new ChangeCommit(
+              loadTable(),
+              validator,
+              settings.connection().resolveEnvironment(),
+              ChangeCommit.DEFAULT_SHARD_BYTE_COUNT)
+          .commitChunks(files, id);
+    }
+    return targetReads.isEmpty() || loadTable().findBatch(id).isPresent()
+        ? loadTable().commitFiles(files, id, DefinitionCheck.NONE)
+        : validator.appendFiles(files, id);
   }
 
   private boolean lacksPredecessor(BatchId id) {

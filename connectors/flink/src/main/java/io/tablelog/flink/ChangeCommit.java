@@ -24,9 +24,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Commits the chunks of {@link ChangeWriter}s as one change batch. A batch that exceeds {@code
  * shardByteCount} is divided by key into temporary files, so that the heap holds one shard at a
- * time.
+ * time. Such a batch, or one that depends on rows of the table, is a transaction of this process.
  */
-record ChangeCommit(Table table, Map<String, String> environment, long shardByteCount) {
+record ChangeCommit(
+    Table table, ReadValidator validator, Map<String, String> environment, long shardByteCount) {
   /** With {@link #CHANGE_OVERHEAD_BYTE_COUNT}, a shard has fewer than 1,050,000 changes. */
   static final long DEFAULT_SHARD_BYTE_COUNT = 128 << 20;
 
@@ -79,7 +80,7 @@ record ChangeCommit(Table table, Map<String, String> environment, long shardByte
                 chunk ->
                     chunk.getByteCount() + chunk.getLiveRowCount() * CHANGE_OVERHEAD_BYTE_COUNT)
             .sum();
-    if (byteCount <= shardByteCount) {
+    if (byteCount <= shardByteCount && validator.reads().isEmpty()) {
       ChangeBatch changes =
           ChangeBatchParts.concatBatches(
               Transfers.runOnThreads(chunks, READ_THREAD_COUNT, readChanges));
@@ -93,7 +94,10 @@ record ChangeCommit(Table table, Map<String, String> environment, long shardByte
                 Math.toIntExact(byteCount / shardByteCount + 1))) {
       chunks.forEach(chunk -> shards.addChanges(readChanges.apply(chunk)));
       try (Transaction transaction = table.beginTransaction()) {
-        return new ShardedCommit(table, transaction, shards).commitBatch(id, previous, () -> {});
+        Runnable validateReads = () -> validator.validateReads(transaction, id);
+        validateReads.run();
+        return new ShardedCommit(table, transaction, shards)
+            .commitBatch(id, previous, validateReads);
       }
     }
   }

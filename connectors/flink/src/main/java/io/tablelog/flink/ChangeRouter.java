@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.apache.flink.types.Row;
 import org.apache.flink.types.RowKind;
@@ -31,6 +32,9 @@ final class ChangeRouter {
   private final int[] keyIndexes;
   private final Consumer<Row> output;
   private final BatchCodec codec = new BatchCodec();
+
+  /** Precedes each encoded batch. Only changes with one origin arrive in their order. */
+  private final long originId = ThreadLocalRandom.current().nextLong();
 
   /** {@code output} receives records of {@link WriterSelector#RECORD_TYPE}. */
   ChangeRouter(TableDefinition definition, Consumer<Row> output) {
@@ -85,8 +89,11 @@ final class ChangeRouter {
     selection.clearRows();
     selection.appendSelection(changes, indexes, 0, indexes.length);
     ByteBuffer encoded = codec.encodeRows(selection);
-    byte[] bytes = new byte[encoded.remaining()];
-    encoded.get(bytes);
+    byte[] bytes =
+        ByteBuffer.allocate(Long.BYTES + encoded.remaining())
+            .putLong(originId)
+            .put(encoded)
+            .array();
     output.accept(Row.of(keyGroup, bytes));
   }
 }

@@ -3,6 +3,7 @@ package io.tablelog.flink;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
@@ -16,11 +17,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -37,7 +36,29 @@ import org.jspecify.annotations.Nullable;
 final class ChangeWriter implements BatchWriter {
   private static final long CHUNK_BYTE_COUNT = 8 << 20;
 
+  /**
+   * How to interpret the changes.
+   *
+   * @param defersDeletes whether a {@code DELETE} is an update if its key returns. Flink SQL
+   *     encodes some updates so, and they must keep the columns that the statement does not name.
+   * @param checksKeyOrigins whether to apply {@link KeyOrigins}
+   */
+  record Mode(boolean defersDeletes, boolean checksKeyOrigins) {}
+
+  /**
+   * A change that deletes its key unless an update follows.
+   *
+   * @param isBeforeImage whether an {@code UPDATE_AFTER} of its origin would complete it
+   */
+  private record Retraction(@Nullable Object[] row, long originId, boolean isBeforeImage) {}
+
   private final TableDefinition definition;
+  private final boolean defersDeletes;
+  private final @Nullable KeyOrigins keyOrigins;
+
+  /** The index of the sequence column, or -1. */
+  private final int sequenceIndex;
+
   private final List<Field> columns;
   private final int[] keyIndexes;
 
@@ -50,31 +71,32 @@ final class ChangeWriter implements BatchWriter {
   private final RowBatch input;
   private final List<DataFile> chunks = new ArrayList<>();
 
-  /**
-   * By key. One deletes its key only if no after-image follows, so that an updated row keeps its
-   * row id and its other columns.
-   */
-  private final Map<List<?>, @Nullable Object[]> beforeImages = new LinkedHashMap<>();
+  /** By key. They wait, so that an updated row keeps its row id and its other columns. */
+  private final Map<List<?>, Retraction> retractions = new LinkedHashMap<>();
 
   private ChangeBatchBuilder builder;
   private CompletableFuture<Void> upload = CompletableFuture.completedFuture(null);
 
   ChangeWriter(
       TableDefinition definition,
+      Mode mode,
       ObjectStore store,
       Supplier<String> allocatePath,
       Consumer<RowBatch> rowListener) {
     this.definition = definition;
     this.columns = definition.getSchema().getFields();
     this.keyIndexes = ChangeRouter.listKeyIndexes(definition);
-    Set<Field> addressFields = new HashSet<>(definition.getKeyFields());
-    definition
-        .findPrimaryKey()
-        .flatMap(key -> key.findSequenceField(definition.getSchema()))
-        .ifPresent(addressFields::add);
+    this.defersDeletes = mode.defersDeletes();
+    this.keyOrigins = mode.checksKeyOrigins() ? new KeyOrigins(definition) : null;
+    this.sequenceIndex =
+        definition
+            .findPrimaryKey()
+            .flatMap(key -> key.findSequenceField(definition.getSchema()))
+            .map(columns::indexOf)
+            .orElse(-1);
     this.valueIndexes =
         IntStream.range(0, columns.size())
-            .filter(index -> !addressFields.contains(columns.get(index)))
+            .filter(index -> index != sequenceIndex && !Ints.contains(keyIndexes, index))
             .toArray();
     this.store = store;
     this.allocatePath = allocatePath;
@@ -86,35 +108,74 @@ final class ChangeWriter implements BatchWriter {
   @Override
   public void writeRecord(Row record) {
     input.clearRows();
-    BatchCodec.decodeRows(ByteBuffer.wrap(record.getFieldAs(1)), input);
+    ByteBuffer bytes = ByteBuffer.wrap(record.getFieldAs(1));
+    long originId = bytes.getLong();
+    BatchCodec.decodeRows(bytes, input);
     rowListener.accept(input);
     int columnCount = columns.size();
     for (int index = 0; index < input.getRowCount(); index++) {
+      if (keyOrigins != null) {
+        keyOrigins.addChange(input, index, originId);
+      }
       @Nullable Object[] change = input.getRow(index);
       addChange(
           RowKind.fromByteValue(((Integer) requireNonNull(change[columnCount])).byteValue()),
           Arrays.copyOf(change, columnCount),
-          BitSet.valueOf((byte[]) requireNonNull(change[columnCount + 1])));
+          BitSet.valueOf((byte[]) requireNonNull(change[columnCount + 1])),
+          originId);
       uploadFullChunk();
     }
   }
 
-  private void addChange(RowKind kind, @Nullable Object[] row, BitSet namedColumns) {
-    if (kind == RowKind.UPDATE_BEFORE || !beforeImages.isEmpty()) {
-      @Nullable Object[] beforeImage =
-          kind == RowKind.UPDATE_BEFORE
-              ? beforeImages.put(extractKey(row), retainAddress(row))
-              : beforeImages.remove(extractKey(row));
-      if (beforeImage != null && kind != RowKind.UPDATE_AFTER) {
-        builder.addDelete(beforeImage);
-      }
-    }
-    if (kind == RowKind.DELETE) {
-      builder.addDelete(row);
-    } else if (kind != RowKind.UPDATE_BEFORE) {
+  private void addChange(RowKind kind, @Nullable Object[] row, BitSet namedColumns, long originId) {
+    boolean isLate = !retractions.isEmpty() && !resolveRetraction(kind, row, originId);
+    if (kind == RowKind.INSERT || kind == RowKind.UPDATE_AFTER) {
       checkRequiredColumns(namedColumns);
       builder.addUpsert(row, namedColumns);
+    } else if (kind == RowKind.DELETE && !defersDeletes) {
+      builder.addDelete(row);
+    } else if (!isLate) {
+      retractions.put(
+          extractKey(row),
+          new Retraction(retainAddress(row), originId, kind == RowKind.UPDATE_BEFORE));
     }
+  }
+
+  /**
+   * Applies or discards the retraction that precedes a change of its key.
+   *
+   * @return false if the retraction stays, because its sequence value supersedes the change
+   */
+  private boolean resolveRetraction(RowKind kind, @Nullable Object[] row, long originId) {
+    List<?> key = extractKey(row);
+    Retraction pending = retractions.get(key);
+    if (pending == null) {
+      return true;
+    }
+    boolean isAfterImage = pending.isBeforeImage() && kind == RowKind.UPDATE_AFTER;
+    if (hasLowerSequence(row, pending.row())) {
+      if (originId != pending.originId()) {
+        return false;
+      }
+      if (defersDeletes && !isAfterImage) {
+        retractions.put(key, new Retraction(pending.row(), originId, /* isBeforeImage= */ false));
+        return false;
+      }
+    }
+    retractions.remove(key);
+    if (!isAfterImage && !defersDeletes) {
+      builder.addDelete(pending.row());
+    }
+    return true;
+  }
+
+  /** The builder refuses a null, which is therefore not lower. */
+  @SuppressWarnings("unchecked") // Each type of a sequence column has a comparable class.
+  private boolean hasLowerSequence(@Nullable Object[] row, @Nullable Object[] other) {
+    return sequenceIndex >= 0
+        && row[sequenceIndex] != null
+        && other[sequenceIndex] != null
+        && ((Comparable<Object>) row[sequenceIndex]).compareTo(other[sequenceIndex]) < 0;
   }
 
   /** The table would refuse a new key only after its checkpoint, when no source can replay it. */
@@ -170,8 +231,8 @@ final class ChangeWriter implements BatchWriter {
 
   @Override
   public List<DataFile> finishFiles() {
-    for (@Nullable Object[] row : beforeImages.values()) {
-      builder.addDelete(row);
+    for (Retraction retraction : retractions.values()) {
+      builder.addDelete(retraction.row());
       uploadFullChunk();
     }
     uploadChunk();

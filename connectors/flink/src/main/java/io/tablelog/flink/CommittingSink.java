@@ -4,10 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hashing;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.parquet.write.TableWriter;
+import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.util.UUID;
 import java.util.function.BiConsumer;
@@ -37,7 +40,16 @@ final class CommittingSink extends TablelogSink
         SupportsPreCommitTopology<WriteResult, PendingBatch> {
   private static final long serialVersionUID = 1;
 
+  /**
+   * What a SQL statement adds to the settings.
+   *
+   * @param defersDeletes as in {@link ChangeWriter.Mode}
+   * @param fillsOnlyNewTable whether it is a {@code CREATE TABLE IF NOT EXISTS AS SELECT}
+   */
+  record Statement(boolean defersDeletes, boolean fillsOnlyNewTable) implements Serializable {}
+
   private final boolean receivesBatches;
+  private final Statement statement;
   private final @Nullable String chainingStateName;
   private final UUID sinkId = UUID.randomUUID();
   private final transient JobWriterIds writerIds;
@@ -47,18 +59,25 @@ final class CommittingSink extends TablelogSink
   private SinkSettings settings;
   private boolean isBatchMode;
   private boolean hasPeriodicCheckpoints;
+  private boolean checksKeyOrigins;
+  private ImmutableList<TargetRead> targetReads = ImmutableList.of();
 
   /** Creates a sink of the DataStream API. */
   CommittingSink(SinkSettings settings) {
     this.settings = settings;
     this.receivesBatches = false;
+    this.statement = new Statement(/* defersDeletes= */ false, /* fillsOnlyNewTable= */ false);
     this.chainingStateName = null;
     this.writerIds = JobWriterIds.getForNextJob();
   }
 
   /** Creates a sink for the output of a {@link BatchingOperator} or a {@link ChangeOperator}. */
   CommittingSink(
-      SinkSettings settings, JobWriterIds writerIds, @Nullable String chainingStateName) {
+      SinkSettings settings,
+      Statement statement,
+      JobWriterIds writerIds,
+      @Nullable String chainingStateName) {
+    this.statement = statement;
     this.settings = settings;
     this.receivesBatches = true;
     this.chainingStateName = chainingStateName;
@@ -97,13 +116,22 @@ final class CommittingSink extends TablelogSink
   }
 
   private BatchWriter.Factory createWriterFactory(WriterInitContext context) {
+    if (findsExistingTable() && !hasPeriodicCheckpoints) {
+      return BatchWriter.createAppendFactory(settings.definition(), (files, row) -> {});
+    }
     if (settings.upserts()) {
+      var mode = new ChangeWriter.Mode(statement.defersDeletes(), checksKeyOrigins);
       return (store, allocatePath, rowListener) ->
-          new ChangeWriter(settings.definition(), store, allocatePath, rowListener);
+          new ChangeWriter(settings.definition(), mode, store, allocatePath, rowListener);
     }
     return BatchWriter.createAppendFactory(
         settings.definition(),
         receivesBatches ? CommittingSink::writeBatch : createRowConsumer(context));
+  }
+
+  /** A table without commits may be that of a statement whose job failed, so a rerun fills it. */
+  private boolean findsExistingTable() {
+    return statement.fillsOnlyNewTable() && settings.hasCommits();
   }
 
   private BiConsumer<TableWriter, Row> createRowConsumer(WriterInitContext context) {
@@ -129,6 +157,7 @@ final class CommittingSink extends TablelogSink
     hasPeriodicCheckpoints =
         !isBatchMode
             && results.getExecutionEnvironment().getCheckpointConfig().isCheckpointingEnabled();
+    inspectInput(new JobInput(results.getTransformation()));
     if (!hasPeriodicCheckpoints && settings.writerId() == null) {
       // The table would take this run's random writer id for a name that a rerun repeats.
       TableProperties.checkBatchIdOptional(
@@ -155,10 +184,37 @@ final class CommittingSink extends TablelogSink
                 hasPeriodicCheckpoints,
                 assignDefaultWriterId(results),
                 chainingStateName,
+                /* requiresState= */ findsExistingTable() && hasPeriodicCheckpoints,
                 CutOverCheck.of(results.getExecutionEnvironment().getConfiguration())))
         .uid("tablelog-batch")
         .forceNonParallel()
         .global();
+  }
+
+  private void inspectInput(JobInput input) {
+    if (settings.upserts()) {
+      SubmissionChecks.checkChangelog(input, settings, /* isSql= */ receivesBatches);
+      checksKeyOrigins =
+          !receivesBatches && !settings.hasSequenceColumn() && input.rebalancesOutput();
+    }
+    if (settings.upserts() || input.hasTableChangelog()) {
+      // An unaligned barrier could separate the old rows of an update or a commit from its new
+      // ones.
+      input.alignCheckpoints();
+    }
+    targetReads =
+        statement.fillsOnlyNewTable()
+            ? listCreationReads()
+            : ImmutableList.copyOf(
+                SubmissionChecks.findTargetReads(input, settings, hasPeriodicCheckpoints));
+  }
+
+  /** Of two jobs that find the table empty, only one may fill it. Streams share a writer id. */
+  private ImmutableList<TargetRead> listCreationReads() {
+    return hasPeriodicCheckpoints
+        ? ImmutableList.of()
+        : ImmutableList.of(
+            new TargetRead(settings.version(), settings.definition(), Predicates.alwaysTrue()));
   }
 
   private @Nullable String assignDefaultWriterId(DataStream<?> results) {
@@ -194,6 +250,7 @@ final class CommittingSink extends TablelogSink
     BatchCommitter committer =
         new BatchCommitter(
             settings,
+            targetReads,
             RunId.of(context.getJobInfo().getJobId(), sinkId),
             () -> TableClient.openTable(settings, TableConnection.DEFAULT_OWNER));
     if (context.getTaskInfo().getIndexOfThisSubtask() == 0) {

@@ -42,6 +42,11 @@ record RunId(String text) {
     return sourceId.startsWith(FINAL_SOURCE_PREFIX + text);
   }
 
+  /** Returns whether {@code sourceId} ended the input of any sink of this run's job. */
+  boolean isFinalSourceIdOfJob(String sourceId) {
+    return sourceId.startsWith(FINAL_SOURCE_PREFIX + text.substring(0, text.indexOf('/') + 1));
+  }
+
   /** Returns the source id with which this run ends a former writer id. */
   String formatFenceSourceId() {
     return PendingBatch.FENCE_SOURCE_PREFIX + text;

@@ -12,17 +12,22 @@ import org.jspecify.annotations.Nullable;
  * The values of a {@link TablelogSink.Builder}, with the table's id and definition at submission.
  *
  * @param tableReference finds the table after a rename
+ * @param version the head at submission
+ * @param hasCommits whether that head is later than the table's creation
  * @param writerId null for the id in the job's state, or else a generated one
  */
 record SinkSettings(
     TableConnection connection,
     String tableReference,
     String tableId,
+    long version,
+    boolean hasCommits,
     TableDefinition definition,
     @Nullable String writerId,
     Duration leaseTimeout,
     boolean allowsNonRestoredState,
     boolean allowsUndoneBatches,
+    boolean allowsIgnoredChanges,
     boolean upserts)
     implements Serializable {
   SinkSettings withWriterId(String newWriterId) {
@@ -30,12 +35,22 @@ record SinkSettings(
         connection,
         tableReference,
         tableId,
+        version,
+        hasCommits,
         definition,
         newWriterId,
         leaseTimeout,
         allowsNonRestoredState,
         allowsUndoneBatches,
+        allowsIgnoredChanges,
         upserts);
+  }
+
+  boolean hasSequenceColumn() {
+    return definition
+        .findPrimaryKey()
+        .flatMap(key -> key.findSequenceField(definition.getSchema()))
+        .isPresent();
   }
 
   /** State of version 1 has an empty id, which matches every table. */

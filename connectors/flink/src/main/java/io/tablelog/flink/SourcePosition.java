@@ -39,6 +39,17 @@ record SourcePosition(
     return new SourcePosition(newTableId, isChangelog, version, isInSnapshot, lastFile, endVersion);
   }
 
+  /** Returns the start of a bounded source that ends with {@code newEndVersion} instead. */
+  SourcePosition extendToVersion(long newEndVersion) {
+    return new SourcePosition(
+        tableId,
+        isChangelog,
+        isInSnapshot ? newEndVersion : version,
+        isInSnapshot,
+        lastFile,
+        newEndVersion);
+  }
+
   SourcePosition advanceToFile(DataFile file) {
     return new SourcePosition(tableId, isChangelog, version, true, file, endVersion);
   }

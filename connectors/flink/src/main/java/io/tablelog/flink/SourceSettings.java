@@ -9,6 +9,7 @@ import io.tablelog.core.schema.TableDefinition;
 import java.io.Serializable;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values of a {@link TablelogSource.Builder}, with the table as it was at submission.
@@ -18,6 +19,8 @@ import java.util.List;
  * @param keyFields the fields that the job takes for a primary key, whether or not it reads them
  * @param fileFilter selects the files of the initial snapshot; the job itself filters their rows
  * @param start the position of a job without state
+ * @param startRefusal why a job without state cannot start, or null
+ * @param endsAtHead whether the source is bounded, and the user has not chosen its last version
  */
 record SourceSettings(
     TableConnection connection,
@@ -28,23 +31,32 @@ record SourceSettings(
     List<Field> keyFields,
     Predicate fileFilter,
     SourcePosition start,
+    @Nullable String startRefusal,
+    boolean endsAtHead,
     boolean skipsChangeCommits,
     Duration pollInterval)
     implements Serializable {
   SourceSettings withColumns(List<Field> newColumns) {
-    return withScan(List.copyOf(newColumns), keyFields, fileFilter);
+    return withScan(List.copyOf(newColumns), keyFields, fileFilter, start);
   }
 
   SourceSettings withKeyFields(List<Field> newKeyFields) {
-    return withScan(columns, List.copyOf(newKeyFields), fileFilter);
+    return withScan(columns, List.copyOf(newKeyFields), fileFilter, start);
   }
 
   SourceSettings withFileFilter(Predicate newFileFilter) {
-    return withScan(columns, keyFields, newFileFilter);
+    return withScan(columns, keyFields, newFileFilter, start);
+  }
+
+  SourceSettings withStart(SourcePosition newStart) {
+    return withScan(columns, keyFields, fileFilter, newStart);
   }
 
   private SourceSettings withScan(
-      List<Field> newColumns, List<Field> newKeyFields, Predicate newFileFilter) {
+      List<Field> newColumns,
+      List<Field> newKeyFields,
+      Predicate newFileFilter,
+      SourcePosition newStart) {
     return new SourceSettings(
         connection,
         tableReference,
@@ -53,13 +65,20 @@ record SourceSettings(
         newColumns,
         newKeyFields,
         newFileFilter,
-        start,
+        newStart,
+        startRefusal,
+        endsAtHead,
         skipsChangeCommits,
         pollInterval);
   }
 
   boolean isChangelog() {
     return start.isChangelog();
+  }
+
+  /** Returns whether the source may emit updates and deletes, unlike a read of one version. */
+  boolean emitsChanges() {
+    return isChangelog() && !(start.isInSnapshot() && start.isBounded());
   }
 
   /** Returns a client that also reads the versions before an undrop. */

@@ -36,6 +36,13 @@ import org.apache.flink.table.types.logical.RowType;
  * closes its catalogs.
  */
 final class SqlCatalog extends MinimalCatalog {
+  /**
+   * Whether this thread's last {@code CREATE TABLE} had {@code IF NOT EXISTS}. For {@code AS
+   * SELECT}, Flink next looks the table up, and inserts into it even if it existed.
+   */
+  private static final ThreadLocal<Boolean> IS_CREATION_CONDITIONAL =
+      ThreadLocal.withInitial(() -> false);
+
   private final Supplier<Catalog> clientFactory;
   private final Map<String, String> tableOptions;
   private final boolean allowsDrop;
@@ -95,11 +102,11 @@ final class SqlCatalog extends MinimalCatalog {
     return TableNames.qualifyName(path.getDatabaseName(), path.getObjectName());
   }
 
-  /** A sink's default table is its object name in the default namespace. */
   private Map<String, String> getSinkOptions(ObjectPath path) {
     Map<String, String> options = new HashMap<>(tableOptions);
-    if (!path.getDatabaseName().equals(getDefaultDatabase())) {
-      options.put(TablelogTableFactory.TABLE.key(), getTableName(path));
+    options.put(TablelogTableFactory.CATALOG_TABLE.key(), getTableName(path));
+    if (CallStack.isResolvingCreatedTable() && IS_CREATION_CONDITIONAL.get()) {
+      options.put(TablelogTableFactory.FILL_ONLY_NEW_TABLE.key(), "true");
     }
     return options;
   }
@@ -156,6 +163,7 @@ final class SqlCatalog extends MinimalCatalog {
     if (!(table instanceof ResolvedCatalogTable resolved)) {
       throw createRefusal("store a view; use CREATE TEMPORARY VIEW");
     }
+    IS_CREATION_CONDITIONAL.set(ignoreIfExists);
     try (Catalog client = clientFactory.get()) {
       client.createTable(getTableName(path), createDefinition(resolved));
     } catch (TableExistsException e) {
@@ -166,16 +174,14 @@ final class SqlCatalog extends MinimalCatalog {
   }
 
   private TableDefinition createDefinition(ResolvedCatalogTable table) {
-    // CREATE TABLE LIKE repeats the options of this catalog, and the qualified name of its source.
+    // CREATE TABLE LIKE repeats the options of this catalog, and the name of its original.
     checkArgument(
         tableOptions
             .entrySet()
             .containsAll(
                 Maps.filterKeys(
                         table.getOptions(),
-                        key ->
-                            !key.equals(TablelogTableFactory.TABLE.key())
-                                || !table.getOptions().getOrDefault(key, "").contains("."))
+                        key -> !key.equals(TablelogTableFactory.CATALOG_TABLE.key()))
                     .entrySet()),
         "The Tablelog catalog %s cannot store the options %s. Use CREATE TEMPORARY TABLE for another connector, and an OPTIONS hint for the options of a sink",
         getName(),

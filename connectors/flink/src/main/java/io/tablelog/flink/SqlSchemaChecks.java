@@ -43,7 +43,7 @@ final class SqlSchemaChecks {
     FieldMatching.matchNames(columns, names, (name, index) -> keyFields.add(columns.get(index)));
     checkArgument(
         keyFields.equals(Set.copyOf(definition.getKeyFields())),
-        "The SQL schema has the PRIMARY KEY %s; expected the table's, %s",
+        "The SQL schema has the PRIMARY KEY %s; expected the table's, %s. Declare that key to upsert, or set 'upsert' = 'false' to append",
         names,
         definition.getKeyFields().stream().map(Field::name).toList());
   }

@@ -15,6 +15,7 @@ import org.apache.flink.streaming.api.operators.ChainingStrategy;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 import org.apache.flink.streaming.api.transformations.PhysicalTransformation;
 import org.apache.flink.streaming.api.transformations.UnionTransformation;
+import org.apache.flink.table.catalog.ResolvedSchema;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.ProviderContext;
 import org.apache.flink.table.connector.sink.DataStreamSinkProvider;
@@ -40,15 +41,30 @@ final class SqlSink implements DynamicTableSink {
   private final String sqlTableName;
   private final DataType rowType;
 
-  private SqlSink(SinkSettings settings, String sqlTableName, DataType rowType) {
+  /** Unlike {@link #rowType}, this has computed columns, which a column list's indexes count. */
+  private final List<String> declaredNames;
+
+  private final boolean fillsOnlyNewTable;
+
+  private SqlSink(
+      SinkSettings settings,
+      String sqlTableName,
+      ResolvedSchema schema,
+      boolean fillsOnlyNewTable) {
     this.settings = settings;
     this.sqlTableName = sqlTableName;
-    this.rowType = rowType;
+    this.rowType = schema.toPhysicalRowDataType();
+    this.declaredNames = schema.getColumnNames();
+    this.fillsOnlyNewTable = fillsOnlyNewTable;
   }
 
-  static SqlSink createSink(SinkSettings settings, String sqlTableName, DataType rowType) {
+  static SqlSink createSink(
+      SinkSettings settings,
+      String sqlTableName,
+      ResolvedSchema schema,
+      boolean fillsOnlyNewTable) {
     SINK_COUNTS.remove();
-    return new SqlSink(settings, sqlTableName, rowType);
+    return new SqlSink(settings, sqlTableName, schema, fillsOnlyNewTable);
   }
 
   @Override
@@ -64,10 +80,15 @@ final class SqlSink implements DynamicTableSink {
     if (settings.upserts()) {
       RowType type = (RowType) rowType.getLogicalType();
       BitSet namedColumns = findNamedColumns(context, type);
+      // The table may get further columns while a job with a column list runs.
+      boolean defersDeletes =
+          context.getTargetColumns().orElse(new int[0][]).length > 0
+              || namedColumns.cardinality() < settings.definition().getSchema().getFields().size();
       return (DataStreamSinkProvider)
           (provider, rows) ->
               addUpsertSink(
                   provider,
+                  new CommittingSink.Statement(defersDeletes, fillsOnlyNewTable),
                   ChangeOperator.shuffleChanges(
                       rows,
                       provider.generateUid("tablelog-changes").orElse(null),
@@ -84,7 +105,7 @@ final class SqlSink implements DynamicTableSink {
   private BitSet findNamedColumns(Context context, RowType type) {
     List<String> names = new ArrayList<>();
     for (int[] path : context.getTargetColumns().orElse(new int[0][])) {
-      String name = type.getFieldNames().get(path[0]);
+      String name = declaredNames.get(path[0]);
       checkArgument(path.length == 1, "An upsert must set column '%s' as a whole", name);
       names.add(name);
     }
@@ -109,10 +130,12 @@ final class SqlSink implements DynamicTableSink {
             : settings.withWriterId(settings.writerId() + suffix));
   }
 
-  private DataStreamSink<Row> addUpsertSink(ProviderContext provider, DataStream<Row> batches) {
+  private DataStreamSink<Row> addUpsertSink(
+      ProviderContext provider, CommittingSink.Statement statement, DataStream<Row> batches) {
     Instance instance = allocateInstance(provider);
     return batches
-        .sinkTo(new CommittingSink(instance.settings(), JobWriterIds.getForNextJob(), null))
+        .sinkTo(
+            new CommittingSink(instance.settings(), statement, JobWriterIds.getForNextJob(), null))
         .uid(instance.uid());
   }
 
@@ -138,6 +161,7 @@ final class SqlSink implements DynamicTableSink {
         .sinkTo(
             new CommittingSink(
                 instance.settings(),
+                new CommittingSink.Statement(/* defersDeletes= */ false, fillsOnlyNewTable),
                 JobWriterIds.getForNextJob(),
                 chaining == null ? null : chaining.formatStateName(uid)))
         .uid(uid);

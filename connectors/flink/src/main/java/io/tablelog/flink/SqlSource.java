@@ -36,6 +36,7 @@ final class SqlSource
 
   /** Flink plans with the declared key, {@code keyIndexes}, which may differ from the table's. */
   static SqlSource createSource(SourceSettings settings, RowType rowType, int[] keyIndexes) {
+    TableVersions.recordLoadedVersion(settings);
     List<Field> columns = resolveFields(rowType, settings.columns());
     List<Field> keyFields =
         keyIndexes.length == 0
@@ -90,7 +91,7 @@ final class SqlSource
     DataStructureConverter converter = context.createDataStructureConverter(rowType);
     return SourceProvider.of(
         new TableSource<RowData>(
-            settings,
+            TableVersions.advanceToLoadedVersion(settings),
             context.createTypeInformation(rowType),
             classLoader -> {
               converter.open(RuntimeConverter.Context.create(classLoader));

@@ -2,7 +2,7 @@ package io.tablelog.flink;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import org.apache.flink.api.connector.source.Boundedness;
+import java.util.List;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.ExecutionOptions;
@@ -11,12 +11,12 @@ import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.core.execution.CheckpointingMode;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
-import org.apache.flink.streaming.api.operators.InputFormatOperatorFactory;
-import org.apache.flink.streaming.api.transformations.LegacySourceTransformation;
-import org.apache.flink.streaming.api.transformations.WithBoundedness;
 
 /** Refuses, before a job starts, the Flink settings under which rows would be lost or doubled. */
 final class SubmissionChecks {
+  static final String REBALANCE_REMEDY =
+      "Use keyBy instead of each rebalance or change of parallelism before the sink, or give the table a sequence column";
+
   private SubmissionChecks() {}
 
   static void checkJob(DataStream<?> input, SinkSettings settings) {
@@ -43,13 +43,13 @@ final class SubmissionChecks {
           "The Tablelog sink requires %s=true; otherwise the last rows of the input are never committed",
           CheckpointingOptions.ENABLE_CHECKPOINTS_AFTER_TASKS_FINISH.key());
     } else {
-      for (Transformation<?> source : input.getTransformation().getTransitivePredecessors()) {
-        checkArgument(
-            !isUnboundedSource(source),
-            "The source '%s' is unbounded and the job has no checkpoints, so the Tablelog sink would never commit. Set %s",
-            source.getName(),
-            CheckpointingOptions.CHECKPOINTING_INTERVAL.key());
-      }
+      List<Transformation<?>> sources =
+          new JobInput(input.getTransformation()).listUnboundedSources();
+      checkArgument(
+          sources.isEmpty(),
+          "The source '%s' is unbounded and the job has no checkpoints, so the Tablelog sink would never commit. Set %s",
+          sources.isEmpty() ? "" : sources.get(0).getName(),
+          CheckpointingOptions.CHECKPOINTING_INTERVAL.key());
     }
     checkArgument(
         settings.allowsNonRestoredState()
@@ -72,19 +72,61 @@ final class SubmissionChecks {
       case AUTOMATIC ->
           environment.getTransformations().stream()
               .flatMap(node -> node.getTransitivePredecessors().stream())
-              .noneMatch(SubmissionChecks::declaresUnboundedness);
+              .noneMatch(JobInput::declaresUnboundedness);
     };
   }
 
-  private static boolean declaresUnboundedness(Transformation<?> transformation) {
-    return transformation instanceof WithBoundedness source
-        && source.getBoundedness() != Boundedness.BOUNDED;
+  /** Refuses an input whose changes the upserts of {@code settings} would not reproduce. */
+  static void checkChangelog(JobInput input, SinkSettings settings, boolean isSql) {
+    if (!settings.hasSequenceColumn()) {
+      // Flink's planner orders the changelogs of SQL.
+      checkArgument(
+          isSql || !input.rebalancesTableChangelog(),
+          "The job rebalances the changelog of a Tablelog table before it upserts into %s, so an older change of a key could win. %s",
+          settings.connection(),
+          REBALANCE_REMEDY);
+      return;
+    }
+    // With any other unbounded source, the result is no function of the tables' versions.
+    long changelogCount =
+        input.listTableSources().stream()
+            .filter(source -> source.isChangelog() && !source.start().isBounded())
+            .count();
+    checkArgument(
+        settings.allowsIgnoredChanges()
+            || !input.hasTableChangelog()
+            || input.listUnboundedSources().size() > changelogCount,
+        "%s has a sequence column, so it would ignore each change of the source table that lowers a key's sequence value, as a restore does."
+            + " For a copy, declare its key without that column: 'tablelog alter --primary-key'. If it is meant to ignore such changes, set the"
+            + " sink's option allow-ignored-changes (setAllowIgnoredChanges)",
+        settings.connection());
   }
 
-  /** Flink declares an input format, such as that of SQL's VALUES, unbounded although it ends. */
-  private static boolean isUnboundedSource(Transformation<?> transformation) {
-    return declaresUnboundedness(transformation)
-        && !(transformation instanceof LegacySourceTransformation<?> legacy
-            && legacy.getOperatorFactory() instanceof InputFormatOperatorFactory);
+  /**
+   * Returns the reads of the sink's table that its commit must validate. A stream makes many
+   * commits after its reads, and an explicit version does not change.
+   */
+  static List<TargetRead> findTargetReads(
+      JobInput input, SinkSettings settings, boolean hasPeriodicCheckpoints) {
+    if (!input.listUnboundedSources().isEmpty()) {
+      return List.of();
+    }
+    List<TargetRead> reads =
+        input.listTableSources().stream()
+            .filter(
+                source ->
+                    source.endsAtHead() && source.start().tableId().equals(settings.tableId()))
+            .map(
+                source ->
+                    new TargetRead(
+                        source.start().endVersion(), source.definition(), source.fileFilter()))
+            .toList();
+    checkArgument(
+        reads.isEmpty() || !hasPeriodicCheckpoints,
+        "The job reads the table %s to which it writes. With checkpoints it commits in parts, which could overwrite concurrent changes."
+            + " Set %s=BATCH. If the job does not depend on the current rows, give the source an ending-version (setEndingVersion)",
+        settings.connection(),
+        ExecutionOptions.RUNTIME_MODE.key());
+    return reads;
   }
 }

@@ -1,10 +1,12 @@
 package io.tablelog.flink;
 
 import com.google.common.base.Throwables;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.flink.api.connector.source.SourceEvent;
 import org.apache.flink.api.connector.source.SplitEnumerator;
@@ -21,12 +23,19 @@ final class TableEnumerator
   /** Sent by a reader without work. {@code lastSplitNumber} is -1 if it has finished no split. */
   record SplitRequest(long lastSplitNumber) implements SourceEvent {}
 
+  /** Tells a reader that another subtask reads the whole changelog. */
+  record IdleNotice() implements SourceEvent {}
+
   private final SourceSettings settings;
+  private final @Nullable String startRefusal;
   private final SplitEnumeratorContext<TableSplit> context;
   private final NavigableMap<Long, TableSplit> pendingSplits = new TreeMap<>();
 
   /** The number of the last split of each idle subtask, in the order of their requests. */
   private final Map<Integer, Long> requests = new LinkedHashMap<>();
+
+  /** The subtasks that wait for a changelog's first split, and still hold back its watermark. */
+  private final Set<Integer> candidateSubtasks = new HashSet<>();
 
   private SourcePosition position;
   private long nextSplitNumber;
@@ -39,7 +48,12 @@ final class TableEnumerator
   private @Nullable SplitPlanner planner;
 
   TableEnumerator(
-      SourceSettings settings, SplitEnumeratorContext<TableSplit> context, SourceState state) {
+      SourceSettings settings,
+      SplitEnumeratorContext<TableSplit> context,
+      @Nullable SourceState restored) {
+    SourceState state =
+        restored == null ? new SourceState(settings.start(), 0, List.of()) : restored;
+    this.startRefusal = restored == null ? settings.startRefusal() : null;
     this.settings = settings;
     this.context = context;
     this.position = state.position();
@@ -50,6 +64,9 @@ final class TableEnumerator
   @Override
   public void start() {
     // Flink may lose a failure of restoreEnumerator. This thread takes no checkpoint meanwhile.
+    if (startRefusal != null) {
+      throw JobFailures.createPermanentFailure(startRefusal);
+    }
     position = settings.resumePosition(position);
     isRunning = true;
     context.callAsync(
@@ -65,6 +82,9 @@ final class TableEnumerator
   @Override
   public void handleSourceEvent(int subtask, SourceEvent event) {
     requests.merge(subtask, ((SplitRequest) event).lastSplitNumber(), Math::max);
+    if (position.isChangelog()) {
+      candidateSubtasks.add(subtask);
+    }
     dispatchWork();
   }
 
@@ -102,6 +122,7 @@ final class TableEnumerator
       requests.keySet().forEach(context::signalNoMoreSplits);
       requests.clear();
     }
+    notifyIdleReaders();
     int queueSize = position.isChangelog() ? 1 : context.currentParallelism();
     if (!isPlanning && !isAtHead && !position.isAtEnd() && pendingSplits.size() < queueSize) {
       isPlanning = true;
@@ -109,6 +130,22 @@ final class TableEnumerator
       long splitNumber = nextSplitNumber;
       context.callAsync(() -> loadPlanner().planRound(start, splitNumber), this::applyRound);
     }
+  }
+
+  /** If all subtasks were idle, Flink would ignore this input when it advances a watermark. */
+  private void notifyIdleReaders() {
+    if (nextSplitNumber == 0 || pendingSplits.containsKey(0L)) {
+      return;
+    }
+    for (int subtask : candidateSubtasks) {
+      if (requests.getOrDefault(subtask, 0L) < 0) {
+        for (int attempt :
+            context.registeredReadersOfAttempts().getOrDefault(subtask, Map.of()).keySet()) {
+          context.sendEventToSourceReader(subtask, attempt, new IdleNotice());
+        }
+      }
+    }
+    candidateSubtasks.clear();
   }
 
   private boolean tryAssignSplit(int subtask, long lastSplitNumber) {

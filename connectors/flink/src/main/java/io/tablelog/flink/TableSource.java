@@ -1,7 +1,6 @@
 package io.tablelog.flink;
 
 import java.io.Serializable;
-import java.util.List;
 import java.util.function.Function;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.connector.source.Boundedness;
@@ -36,6 +35,10 @@ final class TableSource<T> implements Source<T, TableSplit, SourceState>, Result
     this.converterFactory = converterFactory;
   }
 
+  SourceSettings getSettings() {
+    return settings;
+  }
+
   @Override
   public Boundedness getBoundedness() {
     return settings.start().isBounded() ? Boundedness.BOUNDED : Boundedness.CONTINUOUS_UNBOUNDED;
@@ -57,7 +60,7 @@ final class TableSource<T> implements Source<T, TableSplit, SourceState>, Result
   @Override
   public SplitEnumerator<TableSplit, SourceState> createEnumerator(
       SplitEnumeratorContext<TableSplit> context) {
-    return new TableEnumerator(settings, context, new SourceState(settings.start(), 0, List.of()));
+    return new TableEnumerator(settings, context, /* restored= */ null);
   }
 
   @Override

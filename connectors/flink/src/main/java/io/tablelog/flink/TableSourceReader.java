@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.flink.api.connector.source.ReaderOutput;
+import org.apache.flink.api.connector.source.SourceEvent;
 import org.apache.flink.api.connector.source.SourceReader;
 import org.apache.flink.api.connector.source.SourceReaderContext;
 import org.apache.flink.core.io.InputStatus;
@@ -37,6 +38,9 @@ final class TableSourceReader<T> implements SourceReader<T, TableSplit> {
   private volatile @Nullable SplitCursor cursor;
   private long lastSplitNumber = -1;
   private boolean isInputComplete;
+
+  /** The subtask's output, while it waits for a split. */
+  private @Nullable ReaderOutput<T> waitingOutput;
 
   TableSourceReader(
       SourceSettings settings, SourceReaderContext context, Function<Row, T> convertRow) {
@@ -81,12 +85,16 @@ final class TableSourceReader<T> implements SourceReader<T, TableSplit> {
     if (availability.isDone()) {
       availability = new CompletableFuture<>();
       context.sendSourceEventToCoordinator(new TableEnumerator.SplitRequest(lastSplitNumber));
-      if (settings.isChangelog() && lastSplitNumber < 0) {
-        // Another subtask may read the whole changelog, and this one must not delay its watermarks.
-        output.markIdle();
-      }
+      waitingOutput = output;
     }
     return InputStatus.NOTHING_AVAILABLE;
+  }
+
+  @Override
+  public void handleSourceEvents(SourceEvent event) {
+    if (event instanceof TableEnumerator.IdleNotice && waitingOutput != null) {
+      waitingOutput.markIdle();
+    }
   }
 
   private boolean emitRows(SplitCursor current, ReaderOutput<T> output) {
@@ -161,6 +169,12 @@ final class TableSourceReader<T> implements SourceReader<T, TableSplit> {
 
   @Override
   public void addSplits(List<TableSplit> newSplits) {
+    if (waitingOutput != null && settings.isChangelog()) {
+      // After a failover, an idle subtask may become the reader. In SQL, no watermark of the source
+      // would end its idleness.
+      waitingOutput.markActive();
+    }
+    waitingOutput = null;
     splits.addAll(newSplits);
     availability.complete(null);
   }

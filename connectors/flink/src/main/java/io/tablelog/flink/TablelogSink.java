@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.storage.s3.ObjectStores;
 import java.time.Duration;
@@ -47,6 +48,7 @@ public abstract class TablelogSink implements Sink<Row> {
     private Duration leaseTimeout = DEFAULT_LEASE_TIMEOUT;
     private boolean allowsNonRestoredState;
     private boolean allowsUndoneBatches;
+    private boolean allowsIgnoredChanges;
     private boolean upserts;
 
     private Builder(String warehouse, String tableName) {
@@ -129,6 +131,16 @@ public abstract class TablelogSink implements Sink<Row> {
     }
 
     /**
+     * Sets whether the changelog of a Tablelog table may be upserted into a table with a sequence
+     * column. That table ignores a change that lowers a key's sequence value, as a restore of the
+     * source does, so it is not a copy.
+     */
+    public Builder setAllowIgnoredChanges(boolean allowed) {
+      allowsIgnoredChanges = allowed;
+      return this;
+    }
+
+    /**
      * Sets whether to apply the rows as a changelog to a table with a primary key. {@code INSERT}
      * and {@code UPDATE_AFTER} then upsert their key. {@code DELETE} deletes it, as does an {@code
      * UPDATE_BEFORE} without an after-image of the same key. By default, the sink appends.
@@ -157,19 +169,23 @@ public abstract class TablelogSink implements Sink<Row> {
       TableConnection connection = createConnection();
       try (Catalog catalog = connection.openCatalog(TableConnection.DEFAULT_OWNER)) {
         Table table = catalog.loadTable(tableName);
+        Snapshot head = table.getSnapshot();
         checkArgument(
-            !upserts || table.getDefinition().findPrimaryKey().isPresent(),
+            !upserts || head.getDefinition().findPrimaryKey().isPresent(),
             "Table %s has no PRIMARY KEY, so the sink cannot upsert. Declare one with 'tablelog alter --primary-key'",
             tableName);
         return new SinkSettings(
             connection,
             table.getReference(),
             table.getId(),
-            table.getDefinition(),
+            head.getVersion(),
+            /* hasCommits= */ head.getVersion() > head.getIncarnation(),
+            head.getDefinition(),
             writerId,
             leaseTimeout,
             allowsNonRestoredState,
             allowsUndoneBatches,
+            allowsIgnoredChanges,
             upserts);
       }
     }

@@ -136,6 +136,10 @@ public final class TablelogSource {
       try (Catalog catalog = connection.openCatalog(TableConnection.DEFAULT_OWNER)) {
         Table table = catalog.loadTable(connection.tableName());
         Snapshot head = table.getSnapshot();
+        long firstVersion =
+            startingVersion == null || startingVersion == LATEST_VERSION
+                ? head.getIncarnation()
+                : findCreationVersion(table, head);
         return new SourceSettings(
             connection,
             table.getReference(),
@@ -144,13 +148,43 @@ public final class TablelogSource {
             head.getDefinition().getSchema().getFields(),
             List.copyOf(head.getDefinition().getKeyFields()),
             Predicates.alwaysTrue(),
-            resolveStart(table.getId(), head),
+            resolveStart(table.getId(), head, firstVersion),
+            findStartRefusal(connection, head, firstVersion),
+            /* endsAtHead= */ !isStreaming && endingVersion == null,
             skipsChangeCommits,
             pollInterval);
       }
     }
 
-    private SourcePosition resolveStart(String tableId, Snapshot head) {
+    /** Returns the version that created the table, before any drop and undrop. */
+    private static long findCreationVersion(Table table, Snapshot head) {
+      return table
+          .resumeReader(table.getId(), 0)
+          .readHistory(0, head.getVersion())
+          .iterator()
+          .next()
+          .version();
+    }
+
+    /** Only the enumerator knows whether the job has state, which overrides the version. */
+    private @Nullable String findStartRefusal(
+        TableConnection connection, Snapshot head, long firstVersion) {
+      if (startingVersion == null || startingVersion <= 1) {
+        return null;
+      }
+      if (startingVersion < firstVersion) {
+        return "startingVersion=%d belongs to a dropped table; %s begins at version %d"
+            .formatted(startingVersion, connection, firstVersion);
+      }
+      long restoreVersion = head.getIncarnation() + 1;
+      return firstVersion < head.getIncarnation()
+              && (startingVersion == head.getIncarnation() || startingVersion == restoreVersion)
+          ? "startingVersion=%d belongs to an undrop of %s. Omit it to read the restored rows, or set %d to read only later commits"
+              .formatted(startingVersion, connection, restoreVersion + 1)
+          : null;
+    }
+
+    private SourcePosition resolveStart(String tableId, Snapshot head, long firstVersion) {
       long lastVersion = requireNonNullElse(endingVersion, head.getVersion());
       checkArgument(
           head.getIncarnation() <= lastVersion && lastVersion <= head.getVersion(),
@@ -161,7 +195,7 @@ public final class TablelogSource {
       long version =
           startingVersion == null || startingVersion == LATEST_VERSION
               ? lastVersion
-              : Math.max(startingVersion - 1, head.getIncarnation());
+              : Math.max(startingVersion - 1, firstVersion);
       checkArgument(
           version <= lastVersion,
           "startingVersion=%s must not exceed the last version, %s, by more than 1",

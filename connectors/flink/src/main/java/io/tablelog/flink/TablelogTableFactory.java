@@ -3,8 +3,12 @@ package io.tablelog.flink;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import io.grpc.Context;
+import io.tablelog.client.Catalog;
+import io.tablelog.core.service.TableNames;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.flink.api.common.RuntimeExecutionMode;
 import org.apache.flink.configuration.ConfigOption;
@@ -12,6 +16,7 @@ import org.apache.flink.configuration.ConfigOptions;
 import org.apache.flink.configuration.ExecutionOptions;
 import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.table.api.ValidationException;
+import org.apache.flink.table.api.config.TableConfigOptions;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
 import org.apache.flink.table.connector.source.DynamicTableSource;
 import org.apache.flink.table.factories.DynamicTableSinkFactory;
@@ -29,6 +34,15 @@ public final class TablelogTableFactory
       ConfigOptions.key("warehouse").stringType().noDefaultValue();
   static final ConfigOption<String> TABLE =
       ConfigOptions.key("table").stringType().noDefaultValue();
+
+  /** Set by {@link SqlCatalog}: the name of its table, which {@code LIKE} copies. */
+  static final ConfigOption<String> CATALOG_TABLE =
+      ConfigOptions.key("catalog-table").stringType().noDefaultValue();
+
+  /** Set by {@link SqlCatalog} for the target of {@code CREATE TABLE IF NOT EXISTS AS SELECT}. */
+  static final ConfigOption<Boolean> FILL_ONLY_NEW_TABLE =
+      ConfigOptions.key("fill-only-new-table").booleanType().defaultValue(false);
+
   private static final ConfigOption<String> SERVERS =
       ConfigOptions.key("servers").stringType().defaultValue("");
   private static final ConfigOption<Boolean> DIRECT_FALLBACK =
@@ -47,6 +61,8 @@ public final class TablelogTableFactory
       ConfigOptions.key("allow-non-restored-state").booleanType().defaultValue(false);
   private static final ConfigOption<Boolean> ALLOW_UNDONE_BATCHES =
       ConfigOptions.key("allow-undone-batches").booleanType().defaultValue(false);
+  private static final ConfigOption<Boolean> ALLOW_IGNORED_CHANGES =
+      ConfigOptions.key("allow-ignored-changes").booleanType().defaultValue(false);
   private static final ConfigOption<Boolean> STREAMING =
       ConfigOptions.key("streaming").booleanType().noDefaultValue();
   private static final ConfigOption<Boolean> CHANGELOG =
@@ -82,6 +98,9 @@ public final class TablelogTableFactory
         CONNECTION_OPTIONS,
         Set.of(
             TABLE,
+            CATALOG_TABLE,
+            FILL_ONLY_NEW_TABLE,
+            ALLOW_IGNORED_CHANGES,
             UPSERT,
             WRITER_ID,
             ALLOW_NON_RESTORED_STATE,
@@ -143,34 +162,93 @@ public final class TablelogTableFactory
     return helper.getOptions();
   }
 
+  /** Refuses an unqualified name in a database that has the name of another namespace. */
   private static String getTableName(Context context, ReadableConfig options) {
-    return options.getOptional(TABLE).orElse(context.getObjectIdentifier().getObjectName());
+    Optional<String> declaredName = options.getOptional(TABLE);
+    if (declaredName.isEmpty() && options.getOptional(CATALOG_TABLE).isPresent()) {
+      return options.get(CATALOG_TABLE);
+    }
+    String name = declaredName.orElse(context.getObjectIdentifier().getObjectName());
+    // A table descriptor has no database.
+    List<String> path = context.getObjectIdentifier().toList();
+    if (path.size() > 1
+        && TableNames.isValid(name)
+        && isOtherNamespace(context, options, path.get(1))) {
+      throw new ValidationException(
+          "The declaration of %s names its table without a namespace. Set the option 'table' to '%s.%s' or '%s.%s'"
+              .formatted(
+                  context.getObjectIdentifier().asSummaryString(),
+                  path.get(1),
+                  name,
+                  TableNames.DEFAULT_NAMESPACE,
+                  name));
+    }
+    return name;
+  }
+
+  private static boolean isOtherNamespace(
+      Context context, ReadableConfig options, String database) {
+    if (database.equals(TableNames.DEFAULT_NAMESPACE)
+        || database.equals(
+            context.getConfiguration().get(TableConfigOptions.TABLE_DATABASE_NAME))) {
+      return false;
+    }
+    try (Catalog catalog =
+        createBuilder(options, /* tableName= */ "")
+            .setConfiguration(context.getConfiguration())
+            .createConnection()
+            .openCatalog(TableConnection.DEFAULT_OWNER)) {
+      return catalog.listNamespaces().contains(database);
+    }
+  }
+
+  /**
+   * A declaration with {@code LIKE} may be meant for its original, or for a table of its own name
+   * that has the same columns.
+   */
+  private static void checkUnambiguousTarget(Context context, ReadableConfig options) {
+    String original = options.getOptional(CATALOG_TABLE).orElse(null);
+    String ownName = context.getObjectIdentifier().getObjectName();
+    if (options.getOptional(TABLE).isEmpty()
+        && original != null
+        && TableNames.isValid(original)
+        && !original.equals(ownName)) {
+      throw new ValidationException(
+          "The declaration of %s was copied with LIKE. To write to it, set the option 'table' to '%s' or '%s'"
+              .formatted(context.getObjectIdentifier().asSummaryString(), original, ownName));
+    }
   }
 
   @Override
   public DynamicTableSink createDynamicTableSink(Context context) {
     ReadableConfig options = parseOptions(context);
-    if (isPlanningAtomicReplacement()) {
+    if (CallStack.isPlanningAtomicReplacement()) {
       throw new ValidationException(
           "The Tablelog sink cannot run REPLACE TABLE. Without atomicity, the statement would keep the former rows. Replace the table with Spark or the command line");
     }
+    checkUnambiguousTarget(context, options);
     TablelogSink.Builder builder =
         createBuilder(options, getTableName(context, options))
             .setUpsert(
                 options.getOptional(UPSERT).orElse(context.getPrimaryKeyIndexes().length > 0))
             .setAllowNonRestoredState(options.get(ALLOW_NON_RESTORED_STATE))
             .setAllowUndoneBatches(options.get(ALLOW_UNDONE_BATCHES))
+            .setAllowIgnoredChanges(options.get(ALLOW_IGNORED_CHANGES))
             .setConfiguration(context.getConfiguration());
     options.getOptional(WRITER_ID).ifPresent(builder::setWriterId);
     SinkSettings settings = builder.loadSettings();
     DataType rowType = context.getPhysicalRowDataType();
     SqlSchemaChecks.checkRowType(
         (RowType) rowType.getLogicalType(), settings.definition().getSchema());
-    if (settings.upserts()) {
+    if (options.getOptional(UPSERT).orElse(true)) {
       SqlSchemaChecks.checkPrimaryKey(
           context.getCatalogTable().getResolvedSchema(), settings.definition());
     }
-    return SqlSink.createSink(settings, context.getObjectIdentifier().asSummaryString(), rowType);
+    return SqlSink.createSink(
+        settings,
+        context.getObjectIdentifier().asSummaryString(),
+        context.getCatalogTable().getResolvedSchema(),
+        options.get(FILL_ONLY_NEW_TABLE));
   }
 
   /** Applies {@link #WAREHOUSE} and {@link #CONNECTION_OPTIONS}. */
@@ -183,19 +261,5 @@ public final class TablelogTableFactory
             .setLeaseTimeout(options.get(LEASE_TIMEOUT));
     options.getOptional(DIRECT_FALLBACK).ifPresent(builder::setDirectFallback);
     return builder;
-  }
-
-  /**
-   * {@code SupportsStaging} would tell this too, but Flink does not add the table of an atomic
-   * {@code CREATE TABLE AS SELECT} to its catalog if the sink implements that interface.
-   */
-  private static boolean isPlanningAtomicReplacement() {
-    return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
-        .walk(
-            frames ->
-                frames.anyMatch(
-                    frame ->
-                        frame.getClassName().endsWith(".TableEnvironmentImpl")
-                            && frame.getDescriptor().contains("/ReplaceTableAsOperation;")));
   }
 }

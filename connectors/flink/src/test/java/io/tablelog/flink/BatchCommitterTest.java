@@ -44,6 +44,7 @@ class BatchCommitterTest extends SequenceJobFixture {
     RecordingRequest request = new RecordingRequest(batch, new ArrayList<>());
     new BatchCommitter(
             createSink().loadSettings(),
+            List.of(),
             RUN_ID,
             () -> new TableClient(client, client.loadTable("t")))
         .commit(List.of(request));
@@ -118,6 +119,7 @@ class BatchCommitterTest extends SequenceJobFixture {
     try (BatchCommitter committer =
         new BatchCommitter(
             createSink().loadSettings(),
+            List.of(),
             RUN_ID,
             () -> new TableClient(client, client.loadTable("t")))) {
       committer.commit(List.of(new RecordingRequest(batch, new ArrayList<>())));

@@ -26,6 +26,9 @@ import org.apache.flink.types.Row;
 import org.apache.flink.util.CloseableIterator;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class SourceTest extends KeyedTableFixture {
@@ -138,6 +141,77 @@ class SourceTest extends KeyedTableFixture {
                 BATCH_MODE))
         .extracting(Row::toString)
         .containsExactly("+I[1, a, null]", "-U[1, a, null]", "+U[1, b, null]", "+I[2, c, null]");
+  }
+
+  @Test
+  void readsTheCommitsBeforeAnUndropAndRefusesThoseOfAnotherTable() throws Exception {
+    upsertRow(table, Map.of("id", 1));
+    upsertRow(table, Map.of("id", 2));
+    long version = table.getSnapshot().getVersion();
+    catalog.dropTable("t");
+    catalog.undropTable("t");
+    table = catalog.loadTable("t");
+    long undropVersion = table.getSnapshot().getVersion();
+    upsertRow(table, Map.of("id", 3));
+    TableEnvironment session = createSession(Map.of());
+    String query =
+        "SELECT id FROM t /*+ OPTIONS('streaming' = 'false', 'starting-version' = '%d') */";
+
+    assertThat(runQuery(session, query.formatted(version))).containsExactly("+I[2]", "+I[3]");
+    assertThat(runQuery(session, query.formatted(0))).containsExactly("+I[1]", "+I[2]", "+I[3]");
+    assertThat(runQuery(session, query.formatted(undropVersion + 1))).containsExactly("+I[3]");
+    assertThatThrownBy(() -> runQuery(session, query.formatted(undropVersion)))
+        .hasStackTraceContaining("belongs to an undrop");
+
+    catalog.dropTable("t");
+    upsertRow(createKeyedTable("t"), Map.of("id", 4));
+    assertThat(runQuery(session, query.formatted(0))).containsExactly("+I[4]");
+    assertThatThrownBy(() -> runQuery(session, query.formatted(version)))
+        .hasStackTraceContaining("belongs to a dropped table");
+  }
+
+  @Test
+  void readsOneVersionInAllScansOfAStatement() throws Exception {
+    upsertRow(table, Map.of("id", 1));
+    TableEnvironment session = createSession(BATCH_MODE);
+    session.createTemporaryView("planned", session.sqlQuery("SELECT id FROM t"));
+    upsertRow(table, Map.of("id", 2));
+
+    assertThat(
+            runQuery(
+                session,
+                "SELECT id FROM planned UNION ALL SELECT id FROM t /*+ OPTIONS('poll-interval' = '2 s') */"))
+        .containsExactlyInAnyOrder("+I[1]", "+I[1]", "+I[2]", "+I[2]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  @Timeout(90)
+  void advancesTheWatermarkOfAChangelog(int parallelism) throws Exception {
+    Table events =
+        catalog.createTable(
+            "events",
+            TableDefinition.parseText("id bigint, second bigint").withPrimaryKey(List.of("id")));
+    upsertRow(events, Map.of("id", 1, "second", 1));
+    upsertRow(events, Map.of("id", 2, "second", 100));
+    TableEnvironment session = createSession(SequenceJob.FREQUENT_CHECKPOINTS);
+    session.getConfig().set("parallelism.default", "" + parallelism);
+    session.executeSql(
+        """
+        CREATE TEMPORARY TABLE timed (id BIGINT PRIMARY KEY NOT ENFORCED, `second` BIGINT,
+          seen AS TO_TIMESTAMP_LTZ(`second`, 0), WATERMARK FOR seen AS seen - INTERVAL '1' SECOND)
+        WITH ('connector' = 'tablelog', 'warehouse' = '%s', 'table' = 'events', 'starting-version' = '0')"""
+            .formatted(getWarehouse()));
+
+    try (CloseableIterator<Row> windows =
+        session
+            .executeSql(
+                "SELECT SUM(id) FROM TABLE(TUMBLE(TABLE timed, DESCRIPTOR(seen), INTERVAL '10' SECOND)) GROUP BY window_start, window_end")
+            .collect()) {
+      assertThat(windows.next()).hasToString("+I[1]");
+      upsertRow(events, Map.of("id", 3, "second", 200));
+      assertThat(windows.next()).hasToString("+I[2]");
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.BatchId;
 import io.tablelog.core.schema.TableDefinition;
+import java.util.List;
 import java.util.Map;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,6 +96,7 @@ class SqlCatalogTest extends FlinkFixture {
           ALTER TABLE t ADD p STRING | cannot alter
           ALTER TABLE t RENAME TO t | exists already
           CREATE TABLE u (id INT) WITH ('connector' = 'datagen') | TEMPORARY TABLE
+          CREATE TABLE u (id INT) WITH ('table' = 'sales.orders') | TEMPORARY TABLE
           CREATE TABLE u (id INT, twice AS id * 2) | computed
           CREATE TABLE u (id DOUBLE PRIMARY KEY NOT ENFORCED) | cannot be in the primary key
           CREATE TABLE u (seen TIMESTAMP(9)) | precision of 6
@@ -123,6 +125,68 @@ class SqlCatalogTest extends FlinkFixture {
     assertIdsBelow(1);
     runSql("DROP TABLE t", "DROP TABLE IF EXISTS t");
     assertThat(catalog.listTables()).isEmpty();
+  }
+
+  @Test
+  void fillsATableOnlyOnceWithIfNotExists() throws Exception {
+    String statement =
+        "CREATE TABLE IF NOT EXISTS t AS SELECT CAST(text AS BIGINT) AS id FROM (VALUES ('0'), ('%s')) v(text)";
+    assertThatThrownBy(() -> runSql(statement.formatted("invalid")))
+        .hasStackTraceContaining("invalid");
+
+    runSql(statement.formatted("1"), statement.formatted("1"));
+    assertIdsBelow(2);
+
+    runSql("CREATE TABLE IF NOT EXISTS t (id BIGINT)", "INSERT INTO t VALUES (2)");
+    assertIdsBelow(3);
+
+    tables.getConfig().set("execution.checkpointing.interval", "50ms");
+    assertThatThrownBy(() -> runSql(statement.formatted("1")))
+        .hasStackTraceContaining("already has commits");
+    assertIdsBelow(3);
+  }
+
+  @Test
+  void refusesAnUnqualifiedDeclarationInAnotherNamespace() throws Exception {
+    String declaration =
+        "CREATE TEMPORARY TABLE %s (id INT) WITH ('connector' = 'tablelog', 'warehouse' = '%s' %s)";
+    runSql(
+        "CREATE TABLE t (id INT)",
+        "CREATE DATABASE sales",
+        "CREATE DATABASE default_catalog.reports",
+        "USE sales",
+        declaration.formatted("t", getWarehouse(), ""),
+        declaration.formatted("unqualified", getWarehouse(), ", 'table' = 't'"),
+        declaration.formatted("qualified", getWarehouse(), ", 'table' = 'default.t'"),
+        declaration.formatted("default_catalog.reports.t", getWarehouse(), ""));
+
+    for (String statement :
+        List.of(
+            "INSERT INTO t VALUES (7)", "INSERT INTO unqualified VALUES (7)", "SELECT * FROM t")) {
+      assertThatThrownBy(() -> tables.executeSql(statement))
+          .hasStackTraceContaining("'sales.t' or 'default.t'");
+    }
+    runSql(
+        "INSERT INTO qualified VALUES (0)",
+        "INSERT INTO default_catalog.reports.t VALUES (1)",
+        "INSERT INTO `default`.t VALUES (2)");
+
+    assertIdsBelow(3);
+  }
+
+  @Test
+  void readsTheOriginalOfADeclarationWithLike() throws Exception {
+    runSql(
+        "CREATE TABLE clicks AS SELECT 0 AS id",
+        "CREATE TABLE orders AS SELECT 7 AS id",
+        "CREATE TEMPORARY TABLE orders (twice AS id * 2) LIKE clicks",
+        "CREATE TABLE t AS SELECT id FROM orders /*+ OPTIONS('streaming' = 'false') */");
+    assertIdsBelow(1);
+
+    assertThatThrownBy(() -> runSql("INSERT INTO orders VALUES (8)"))
+        .hasStackTraceContaining("'clicks' or 'orders'");
+    runSql("INSERT INTO orders /*+ OPTIONS('table' = 't') */ VALUES (1)");
+    assertIdsBelow(2);
   }
 
   private void useCatalog(String name, String moreOptions) throws Exception {

@@ -269,7 +269,11 @@ class UpsertSinkTest extends KeyedTableFixture {
     for (long start = 0; start < 100; start += 25) {
       ChangeWriter writer =
           new ChangeWriter(
-              table.getDefinition(), table.getObjectStore(), lease::allocatePath, rows -> {});
+              table.getDefinition(),
+              new ChangeWriter.Mode(false, false),
+              table.getObjectStore(),
+              lease::allocatePath,
+              rows -> {});
       ChangeRouter router = new ChangeRouter(table.getDefinition(), writer::writeRecord);
       for (long eventId = start; eventId < start + 25; eventId++) {
         for (Row row : generateEvent(eventId)) {
@@ -287,7 +291,8 @@ class UpsertSinkTest extends KeyedTableFixture {
       router.flushChanges();
       chunks.addAll(writer.finishFiles());
     }
-    ChangeCommit commit = new ChangeCommit(table, Map.of(), 2000);
+    ChangeCommit commit =
+        new ChangeCommit(table, new ReadValidator(table, List.of(), RunId.UNKNOWN), Map.of(), 2000);
     Committed committed = commit.commitChunks(chunks, BatchId.of("w", 0));
     assertEventsBelow(100);
     assertThat(table.getSnapshot().getFileCount()).isGreaterThan(1);

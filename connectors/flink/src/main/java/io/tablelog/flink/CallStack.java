@@ -1,0 +1,31 @@
+package io.tablelog.flink;
+
+import java.util.function.Predicate;
+
+/**
+ * Recognizes the SQL statements that Flink passes to a catalog and a sink like an {@code INSERT}.
+ */
+final class CallStack {
+  private CallStack() {}
+
+  /**
+   * {@code SupportsStaging} would tell this too, but Flink does not add the table of an atomic
+   * {@code CREATE TABLE AS SELECT} to its catalog if the sink implements that interface.
+   */
+  static boolean isPlanningAtomicReplacement() {
+    return hasFrame(
+        frame ->
+            frame.getClassName().endsWith(".TableEnvironmentImpl")
+                && frame.getDescriptor().contains("/ReplaceTableAsOperation;"));
+  }
+
+  /** Returns whether Flink is looking up the target of a {@code CREATE TABLE AS SELECT}. */
+  static boolean isResolvingCreatedTable() {
+    return hasFrame(frame -> frame.getClassName().endsWith(".CreateTableASOperation"));
+  }
+
+  private static boolean hasFrame(Predicate<StackWalker.StackFrame> predicate) {
+    return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+        .walk(frames -> frames.anyMatch(predicate));
+  }
+}

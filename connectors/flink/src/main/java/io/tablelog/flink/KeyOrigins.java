@@ -1,0 +1,64 @@
+package io.tablelog.flink;
+
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.parquet.batch.RowBatch;
+import io.tablelog.sequencer.index.KeySet;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+
+/**
+ * Detects a key whose changes within one checkpoint have no order, because a rebalance has sent
+ * them through different subtasks. Aligned barriers order those of different checkpoints.
+ */
+final class KeyOrigins {
+  private final KeySet keys;
+  private final RowBatch key;
+  private final int[] keyIndexes;
+  private final int[] changeIndexes;
+
+  // By key number.
+  private final BitSet hasSeveralOrigins = new BitSet();
+  private final BitSet hasDifferentChanges = new BitSet();
+  private long[] firstOriginIds = new long[16];
+  private long[] firstHashes = new long[16];
+
+  KeyOrigins(TableDefinition definition) {
+    keys = new KeySet(definition.getKeyFields());
+    key = new RowBatch(definition.getKeyFields());
+    keyIndexes = ChangeRouter.listKeyIndexes(definition);
+    changeIndexes =
+        IntStream.range(0, ChangeRouter.createBatch(definition).getFields().size()).toArray();
+  }
+
+  /** Adds a row of a {@link ChangeRouter}'s batch, or fails the job. */
+  void addChange(RowBatch changes, int rowIndex, long originId) {
+    key.clearRows();
+    for (int column = 0; column < keyIndexes.length; column++) {
+      key.getColumn(column).appendValue(changes.getColumn(keyIndexes[column]), rowIndex);
+    }
+    key.finishRows(1);
+    long hash = RowDigest.hashColumns(changes, rowIndex, changeIndexes);
+    int keyCount = keys.getKeyCount();
+    int number = keys.addKey(key, 0);
+    if (number == keyCount) {
+      if (number == firstHashes.length) {
+        firstOriginIds = Arrays.copyOf(firstOriginIds, 2 * number);
+        firstHashes = Arrays.copyOf(firstHashes, 2 * number);
+      }
+      firstOriginIds[number] = originId;
+      firstHashes[number] = hash;
+    }
+    if (originId != firstOriginIds[number]) {
+      hasSeveralOrigins.set(number);
+    }
+    if (hash != firstHashes[number]) {
+      hasDifferentChanges.set(number);
+    }
+    if (hasSeveralOrigins.get(number) && hasDifferentChanges.get(number)) {
+      throw JobFailures.createPermanentFailure(
+          "Different changes of one key reached the Tablelog sink through several subtasks, so an older one could win. "
+              + SubmissionChecks.REBALANCE_REMEDY);
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package io.tablelog.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.Table;
+import io.tablelog.core.schema.TableDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.api.common.typeinfo.TypeInformation;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.api.graph.StreamEdge;
+import org.apache.flink.table.api.TableEnvironment;
+import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
+import org.apache.flink.types.Row;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Jobs whose exchanges or sequence column could apply a changelog in another order. */
+@Tag("slow")
+class ChangeOrderTest extends KeyedTableFixture {
+  private static final TypeInformation<Row> ROW_TYPE =
+      Types.ROW_NAMED(new String[] {"id", "tag"}, Types.LONG, Types.STRING);
+
+  @Test
+  void alignsCheckpointsOnEveryExchangeBeforeAnUpsert() {
+    createKeyedTable("totals");
+    StreamExecutionEnvironment environment =
+        createEnvironment(
+            Map.of(
+                "execution.checkpointing.interval", "1s",
+                "execution.checkpointing.unaligned.enabled", "true"));
+    StreamTableEnvironment session = StreamTableEnvironment.create(environment);
+    session.executeSql(
+        "CREATE CATALOG lake WITH ('type' = 'tablelog', 'warehouse' = '%s')"
+            .formatted(getWarehouse()));
+    session.useCatalog("lake");
+    session
+        .createStatementSet()
+        .addInsertSql("INSERT INTO totals (id, tag) SELECT id / 2, MAX(tag) FROM t GROUP BY id / 2")
+        .attachAsDataStream();
+
+    List<StreamEdge> hashEdges =
+        environment.getStreamGraph().getStreamNodes().stream()
+            .flatMap(node -> node.getInEdges().stream())
+            .filter(edge -> edge.getPartitioner().toString().equals("HASH"))
+            .toList();
+
+    assertThat(hashEdges).isNotEmpty().noneMatch(StreamEdge::supportsUnalignedCheckpoints);
+  }
+
+  @Test
+  void refusesToCopyAChangelogToATableWithASequenceColumn() throws Exception {
+    TableDefinition definition =
+        TableDefinition.parseText("id bigint, seen bigint").withPrimaryKey(List.of("id"), "seen");
+    Table users = catalog.createTable("users", definition);
+    Table mirror = catalog.createTable("mirror", definition);
+    upsertRow(users, Map.of("id", 1, "seen", 10));
+    upsertRow(users, Map.of("id", 1, "seen", 20));
+    users.restoreVersion(2);
+    TableEnvironment session = createSession(Map.of());
+    String changelog =
+        "SELECT * FROM users /*+ OPTIONS('streaming' = 'false', 'starting-version' = '0') */";
+
+    assertThatThrownBy(() -> session.executeSql("INSERT INTO mirror " + changelog))
+        .hasStackTraceContaining("sequence column");
+
+    session
+        .executeSql("INSERT INTO mirror SELECT * FROM users /*+ OPTIONS('streaming' = 'false') */")
+        .await();
+    assertThat(readRows(mirror)).containsExactly("[1, 10]");
+    session
+        .executeSql(
+            "INSERT INTO mirror /*+ OPTIONS('allow-ignored-changes' = 'true') */ " + changelog)
+        .await();
+    assertThat(readRows(mirror)).containsExactly("[1, 20]");
+  }
+
+  private void copyChangelog(boolean shufflesByKey) throws Exception {
+    StreamExecutionEnvironment environment = createEnvironment(Map.of());
+    DataStream<Row> changes =
+        environment
+            .fromSource(
+                createSource("input")
+                    .setChangelog(true)
+                    .setStartingVersion(0)
+                    .setStreaming(false)
+                    .build(environment.getConfiguration()),
+                WatermarkStrategy.noWatermarks(),
+                "input")
+            .setParallelism(1);
+    (shufflesByKey ? changes.keyBy(row -> row.<Long>getFieldAs(0), Types.LONG) : changes)
+        .filter(row -> true)
+        .keyBy(row -> row.<Long>getFieldAs(0), Types.LONG)
+        .filter(row -> true)
+        .sinkTo(createSink().setUpsert(true).build())
+        .uid("sink");
+    environment.execute();
+  }
+
+  @Test
+  void refusesToRebalanceTheChangelogOfATable() throws Exception {
+    Table input = createKeyedTable("input");
+    upsertRow(input, Map.of("id", 1, "tag", "old"));
+    upsertRow(input, Map.of("id", 1, "tag", "new"));
+
+    assertThatThrownBy(() -> copyChangelog(false)).hasStackTraceContaining("rebalance");
+
+    copyChangelog(true);
+    assertThat(readRows(table)).containsExactly("[1, new, null]");
+  }
+
+  private void upsertRebalancedRows(LongFunction<Row> createRow) throws Exception {
+    StreamExecutionEnvironment environment = createEnvironment(Map.of());
+    environment
+        .fromData(LongStream.range(0, 4).mapToObj(createRow).toList(), ROW_TYPE)
+        .setParallelism(1)
+        .filter(row -> true)
+        .sinkTo(createSink().setUpsert(true).build())
+        .uid("sink");
+    environment.execute();
+  }
+
+  @Test
+  void failsIfARebalanceSeparatesDifferentChangesOfAKey() throws Exception {
+    assertThatThrownBy(() -> upsertRebalancedRows(index -> Row.of(0L, "tag-" + index)))
+        .hasStackTraceContaining("rebalance");
+    assertThat(readRows(table)).isEmpty();
+
+    upsertRebalancedRows(index -> Row.of(index / 2, "tag-" + index / 2));
+    assertThat(readRows(table)).containsExactlyInAnyOrder("[0, tag-0, null]", "[1, tag-1, null]");
+  }
+}
