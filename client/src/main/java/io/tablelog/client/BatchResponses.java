@@ -1,8 +1,11 @@
 package io.tablelog.client;
 
 import io.tablelog.core.message.Refusal;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.protocol.BatchResponse;
+import io.tablelog.storage.ObjectNotFoundException;
 import io.tablelog.storage.StorageException;
+import java.io.UncheckedIOException;
 
 /**
  * Carries the failure of a batch from a sequencer to its client. Internal to Tablelog's modules.
@@ -41,7 +44,9 @@ public final class BatchResponses {
         || failure instanceof CommitOutcomeUnknownException
         || failure instanceof TableUnavailableException
         || failure instanceof VersionUnavailableException
-        || failure.getCause() instanceof StorageException
+        || (failure.getCause() instanceof StorageException
+            && !(failure.getCause() instanceof ObjectNotFoundException))
+        || Futures.unwrapFailure(wrapped) instanceof UncheckedIOException
         || failure.getCause() instanceof Error) {
       // These concern the sequencer or its transaction, so another attempt may succeed.
       response.setUndecided(message);

@@ -211,7 +211,7 @@ public final class CatalogBuilder {
         catalog,
         engines,
         environment,
-        new SequencerClient(router::getAddresses, connections::getBatchConnection, requestTimeout),
+        new SequencerClient(router, connections::getBatchConnection, requestTimeout),
         () -> {
           discovery.close();
           connections.close();

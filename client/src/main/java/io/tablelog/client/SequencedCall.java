@@ -41,14 +41,16 @@ final class SequencedCall {
 
   private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Below the time for which a server waits for its sequencer. */
+  private static final Duration MAX_DELAY_REPORT_TIME = Duration.ofMinutes(1);
+
   private final TableSession session;
   private final Scheduler scheduler;
   private final SequencerRoute route;
   private final BatchRequest.Builder request;
   private final GroupedBatch member;
   private final byte[] content;
-  private final Duration timeout;
-  private final long startNanos;
+  private final BatchDeadline deadline;
   private Duration retryDelay = MIN_RETRY_DELAY;
   private int closedLeaseCount;
   private List<BatchConnection> servers = List.of();
@@ -62,18 +64,20 @@ final class SequencedCall {
       BatchRequest.Builder request,
       GroupedBatch member,
       byte[] content,
-      Duration timeout) {
+      BatchDeadline deadline) {
     this.session = session;
     this.scheduler = session.getScheduler();
     this.route = route;
     this.request = request;
     this.member = member;
     this.content = content;
-    this.timeout = timeout;
-    this.startNanos = scheduler.getNanoTime();
+    this.deadline = deadline;
   }
 
-  /** See {@link SequencerClient#submitBatch}. */
+  /**
+   * See {@link SequencerClient#submitAppend}. For changes, it is empty only if no server has a
+   * sequencer.
+   */
   CompletableFuture<Optional<BatchResult>> startCall() {
     return Futures.callOperation(this::sendUnderLease)
         .handleAsync(
@@ -92,25 +96,22 @@ final class SequencedCall {
         .thenCompose(
             lease ->
                 translateFailure(attachContent(lease), Failures::translatePreparationFailure)
-                    .thenCompose(unused -> sendCopies(lease))
+                    .thenCompose(unused -> sendToServer(0, 0))
                     .thenCompose(response -> resolveResponse(response, lease))
                     .whenComplete(
                         (result, failure) -> {
+                          recordCopies(lease, failure == null && result.isPresent());
                           deleteUploadedContent();
                           var unused = lease.removeUser();
                         }));
   }
 
-  private CompletableFuture<BatchResponse> sendCopies(HeldLease lease) {
-    return sendToServer(0, 0)
-        .whenComplete(
-            (response, failure) -> {
-              if (failure != null && mayHaveCopy && !isAppend()) {
-                route.getUndecidedBatches().addCopy(member.getBatch(), lease);
-              } else if (failure == null && response.hasResult()) {
-                route.getUndecidedBatches().recordCommit(member.getBatch());
-              }
-            });
+  private void recordCopies(HeldLease lease, boolean isCommitted) {
+    if (isCommitted) {
+      route.getUndecidedBatches().recordCommit(member.getBatch());
+    } else if (mayHaveCopy && !isAppend()) {
+      route.getUndecidedBatches().addCopy(member.getBatch(), lease);
+    }
   }
 
   private CompletableFuture<?> attachContent(HeldLease lease) {
@@ -150,11 +151,13 @@ final class SequencedCall {
             BatchResponse.newBuilder().setDeclined("All servers have been removed").build());
       }
     }
-    Duration remainingTime = timeout.minusNanos(scheduler.getNanoTime() - startNanos);
+    Duration remainingTime = deadline.getRemainingTime();
     if (remainingTime.isNegative() || route.isClosed()) {
       return failedFuture(
           Failures.createUnknownOutcome(new TablelogException(describeTimeout(), null)));
     }
+    request.setDelayReportMs(
+        1 + (int) Comparators.min(remainingTime.dividedBy(2), MAX_DELAY_REPORT_TIME).toMillis());
     request.setRequirement(
         hasFailedPass || servers.size() == 1
             ? BatchRequest.Requirement.NONE
@@ -180,6 +183,11 @@ final class SequencedCall {
           return completedFuture(response);
         }
       }
+      case DELAYED -> {
+        mayHaveCopy = true;
+        deadline.restartTimeout();
+        return sendToServer(rank, declineCount);
+      }
       case UNAVAILABLE -> lastProblem = response.getUnavailable();
       case UNDECIDED, OUTCOME_NOT_SET -> {
         lastProblem = response.getUndecided();
@@ -203,6 +211,7 @@ final class SequencedCall {
       return sendToServer(rank + 1, declineCount);
     }
     hasFailedPass = true;
+    route.getRouter().probeServers();
     return retryLater();
   }
 
@@ -212,6 +221,8 @@ final class SequencedCall {
       lastProblem = String.valueOf(failure.getMessage());
       return retryLater();
     }
+    // After a denial, the discovery checks whether the address still belongs to this warehouse.
+    route.getRouter().probeServers();
     return completedFuture(BatchResponses.encodeFailure(failure));
   }
 
@@ -245,17 +256,12 @@ final class SequencedCall {
     }
     // The closed lease may be the sequencer's own, so this one is closed in either case.
     boolean needsNewLease = response.getRefusal().getReason() == Refusal.Reason.LEASE_CLOSED;
-    CompletableFuture<Optional<Committed>> lookup =
+    CompletableFuture<Optional<BatchResult>> lookup =
         mayHaveCopy || needsNewLease ? fenceCopies(lease) : completedFuture(Optional.empty());
     return lookup.thenCompose(
         original -> {
           if (original.isPresent()) {
-            return recognizeOwnCopy(
-                BatchResult.newBuilder()
-                    .setVersion(original.get().version())
-                    .setDuplicate(true)
-                    .setUndone(original.get().undone())
-                    .build());
+            return recognizeOwnCopy(original.get());
           }
           mayHaveCopy = false;
           if (needsNewLease && ++closedLeaseCount < MAX_CLOSED_LEASE_COUNT) {
@@ -268,14 +274,29 @@ final class SequencedCall {
   }
 
   /** Prevents every copy from committing, and yields the batch's commit, if it has one. */
-  private CompletableFuture<Optional<Committed>> fenceCopies(HeldLease lease) {
+  private CompletableFuture<Optional<BatchResult>> fenceCopies(HeldLease lease) {
+    return findCommitAfter(
+        UndecidedBatches.closeLease(lease, session.getLeaseTarget()), session, member);
+  }
+
+  /** Looks the batch up after {@code fence}. If either step fails, the outcome is unknown. */
+  static CompletableFuture<Optional<BatchResult>> findCommitAfter(
+      CompletableFuture<?> fence, TableSession session, GroupedBatch member) {
     return translateFailure(
-        UndecidedBatches.closeLease(lease, session.getLeaseTarget())
-            .thenCompose(
+            fence.thenCompose(
                 unused ->
                     new BatchHistory(session)
                         .findDuplicate(member.getBatch(), member.toProto().getOperation())),
-        Failures::translateConfirmationFailure);
+            Failures::translateConfirmationFailure)
+        .thenApply(original -> original.map(SequencedCall::encodeCommit));
+  }
+
+  static BatchResult encodeCommit(Committed commit) {
+    return BatchResult.newBuilder()
+        .setVersion(commit.version())
+        .setDuplicate(commit.duplicate())
+        .setUndone(commit.undone())
+        .build();
   }
 
   /** A batch that an earlier copy of this call has committed is no duplicate to the caller. */
@@ -300,8 +321,14 @@ final class SequencedCall {
   private String describeTimeout() {
     return route.isClosed()
         ? "The catalog is closed"
-        : "No sequencer of table %s decided the batch within the request timeout of %d ms: %s"
-            .formatted(session.getName(), timeout.toMillis(), lastProblem);
+        : "No sequencer of table %s decided the batch within the request timeout of %d ms: %s%s"
+            .formatted(
+                session.getName(),
+                deadline.getTimeout().toMillis(),
+                lastProblem,
+                isAppend() || route.getRouter().hasReachableServer()
+                    ? ""
+                    : ". No server is reachable, and upserts wait for one even with direct fallback; start a server, or remove the stopped ones with 'servers --remove'");
   }
 
   private static <T> CompletableFuture<T> translateFailure(

@@ -1,26 +1,27 @@
 package io.tablelog.client;
 
 import io.tablelog.core.lease.RotatingLease;
-import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.routing.ServerRouter;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.protocol.BatchConnection;
 import io.tablelog.protocol.BatchRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What the batches of one catalog and table share on their way to a sequencer. Thread-safe. */
 final class SequencerRoute {
   private static final Duration DECLINE_VALIDITY = Duration.ofSeconds(2);
 
+  private final ServerRouter router;
   private final Supplier<List<BatchConnection>> servers;
   private final RotatingLease lease;
   private final Scheduler scheduler;
-  private final Map<String, CompletableFuture<Void>> lastCallsByWriterId =
-      new ConcurrentHashMap<>();
+  private final Map<String, ChangeBatchCall> lastCallsByWriterId = new ConcurrentHashMap<>();
   private final UndecidedBatches undecidedBatches = new UndecidedBatches();
   private volatile int workingRank;
   private final Map<BatchRequest.Kind, Long> declineNanos = new ConcurrentHashMap<>();
@@ -28,7 +29,11 @@ final class SequencerRoute {
 
   /** {@code lease} protects no append's files, so a call may close it at any time. */
   SequencerRoute(
-      Supplier<List<BatchConnection>> servers, RotatingLease lease, Scheduler scheduler) {
+      ServerRouter router,
+      Supplier<List<BatchConnection>> servers,
+      RotatingLease lease,
+      Scheduler scheduler) {
+    this.router = router;
     this.servers = servers;
     this.lease = lease;
     this.scheduler = scheduler;
@@ -36,7 +41,21 @@ final class SequencerRoute {
 
   /** Returns the present servers by rank, which is the same in all clients. */
   List<BatchConnection> getServers() {
+    router.recordUnroutedRequest();
     return servers.get();
+  }
+
+  ServerRouter getRouter() {
+    return router;
+  }
+
+  boolean hasServers() {
+    return !router.getAddresses().isEmpty();
+  }
+
+  /** Returns false if there are no servers, or if all have just declined such a batch. */
+  boolean mayAccept(BatchRequest.Kind kind) {
+    return hasServers() && !isDeclined(kind);
   }
 
   RotatingLease getLease() {
@@ -56,7 +75,7 @@ final class SequencerRoute {
     workingRank = rank;
   }
 
-  boolean isDeclined(BatchRequest.Kind kind) {
+  private boolean isDeclined(BatchRequest.Kind kind) {
     Long nanos = declineNanos.get(kind);
     return nanos != null && scheduler.getNanoTime() - nanos < DECLINE_VALIDITY.toNanos();
   }
@@ -73,21 +92,15 @@ final class SequencerRoute {
     isClosed = true;
   }
 
-  <T> CompletableFuture<T> runInWriterOrder(
-      String writerId, Supplier<CompletableFuture<T>> commit) {
-    CompletableFuture<Void> finished = new CompletableFuture<>();
-    CompletableFuture<Void> previous = lastCallsByWriterId.put(writerId, finished);
-    CompletableFuture<T> outcome =
-        previous == null
-            ? Futures.callOperation(commit)
-            : previous.thenComposeAsync(unused -> commit.get(), scheduler.getUrgentExecutor());
-    // Cancelling the copy cannot suppress the callback.
-    return outcome
-        .whenComplete(
-            (result, failure) -> {
-              lastCallsByWriterId.remove(writerId, finished);
-              finished.complete(null);
-            })
-        .copy();
+  /** Creates a call from the last unfinished one of its writer. Generated ids have no order. */
+  ChangeBatchCall enqueueCall(
+      BatchId batch, Function<@Nullable ChangeBatchCall, ChangeBatchCall> createCall) {
+    if (batch.isGenerated()) {
+      return createCall.apply(null);
+    }
+    ChangeBatchCall call =
+        lastCallsByWriterId.compute(batch.writerId(), (id, previous) -> createCall.apply(previous));
+    var unused = call.getEnd().thenRun(() -> lastCallsByWriterId.remove(batch.writerId(), call));
+    return call;
   }
 }

@@ -29,13 +29,20 @@ final class UndecidedBatches {
         .removeIf(copy -> copy.batchNumber() == batch.batchNumber());
   }
 
+  synchronized boolean hasCopy(BatchId batch) {
+    return copiesByWriterId.get(batch.writerId()).stream()
+        .anyMatch(copy -> copy.batchNumber() == batch.batchNumber());
+  }
+
   /**
-   * Closes the leases of the other batches of the writer of {@code batch}. A retry closes none,
-   * because an overloaded sequencer would have to redo all batches that share the lease.
+   * Closes the leases of the copies of the writer of {@code batch}.
+   *
+   * @param includesOwn false to spare those of {@code batch} itself, as a retry does, because an
+   *     overloaded sequencer would have to redo all batches that share the lease
    */
-  CompletableFuture<?> fenceOtherBatches(BatchId batch, LeaseTarget target) {
+  CompletableFuture<?> fenceCopies(BatchId batch, boolean includesOwn, LeaseTarget target) {
     return Futures.collectResults(
-        listOtherCopies(batch).stream()
+        listCopies(batch, includesOwn).stream()
             .map(
                 copy ->
                     closeLease(copy.lease(), target)
@@ -49,9 +56,9 @@ final class UndecidedBatches {
     return target.closeLease(lease.getId()).thenRun(lease::recordClosure);
   }
 
-  private synchronized List<Copy> listOtherCopies(BatchId batch) {
+  private synchronized List<Copy> listCopies(BatchId batch, boolean includesOwn) {
     return copiesByWriterId.get(batch.writerId()).stream()
-        .filter(copy -> copy.batchNumber() != batch.batchNumber())
+        .filter(copy -> includesOwn || copy.batchNumber() != batch.batchNumber())
         .toList();
   }
 

@@ -7,6 +7,7 @@ import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.routing.ServerRouter;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.TableRequest;
@@ -14,7 +15,6 @@ import io.tablelog.core.service.TableService;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -55,7 +55,10 @@ class LeaseOwnershipTest extends DirectModeFixture {
                   "test", Duration.ofHours(1), ClientSettings.DEFAULT_REQUEST_TIMEOUT)),
           new LocalEngines(store, SystemScheduler.getInstance(), /* hasServers= */ false),
           Map.of(),
-          new SequencerClient(Set::of, address -> null, ClientSettings.DEFAULT_REQUEST_TIMEOUT),
+          new SequencerClient(
+              ServerRouter.createDirect(SystemScheduler.getInstance(), gatedService),
+              address -> null,
+              ClientSettings.DEFAULT_REQUEST_TIMEOUT),
           () -> {});
   private final Table gatedTable = gatedCatalog.loadTable("tags");
 

@@ -7,6 +7,7 @@ import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.CatalogBuilder;
 import io.tablelog.client.Committed;
+import io.tablelog.client.LeaseInfo;
 import io.tablelog.client.Table;
 import io.tablelog.core.routing.ServerRanking;
 import io.tablelog.core.schema.TableDefinition;
@@ -15,6 +16,7 @@ import io.tablelog.sequencer.KeyedTable;
 import io.tablelog.server.access.TlsFiles;
 import io.tablelog.server.sequencing.SequencerServer;
 import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StorageException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -41,12 +43,17 @@ abstract class SequencingFixture extends ServerFixture {
     final AtomicInteger uploadCount = new AtomicInteger();
     final TableServer server;
     volatile CompletableFuture<Void> uploadPermission = completedFuture(null);
+    volatile boolean hasStorageOutage;
 
     Node() throws IOException {
       ObjectStore stallingStore =
           Reflection.newProxy(
               ObjectStore.class,
               (proxy, method, arguments) -> {
+                if (hasStorageOutage && method.getReturnType() == CompletableFuture.class) {
+                  return CompletableFuture.failedFuture(
+                      new StorageException("outage", /* retryable= */ true));
+                }
                 if (method.getName().equals("putObject")
                     && arguments[0] instanceof String key
                     && key.contains("/data/")) {
@@ -118,6 +125,13 @@ abstract class SequencingFixture extends ServerFixture {
             ChangeBatch.builder(table.getDefinition()).addUpsert(row).build(),
             BatchId.of(writerId, batchNumber),
             null);
+  }
+
+  static void waitForIdleSequencers(Table table) throws InterruptedException {
+    waitUntil(
+        () ->
+            table.getLeases().stream()
+                .noneMatch(lease -> lease.kind() == LeaseInfo.Kind.TRANSACTION));
   }
 
   static List<Object> readTags(Table table, long id) {

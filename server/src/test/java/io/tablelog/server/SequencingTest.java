@@ -11,7 +11,6 @@ import io.tablelog.client.CatalogBuilder;
 import io.tablelog.client.CommitOutcomeUnknownException;
 import io.tablelog.client.Committed;
 import io.tablelog.client.HistoryEntry;
-import io.tablelog.client.LeaseInfo;
 import io.tablelog.client.OperationMismatchException;
 import io.tablelog.client.PredecessorException;
 import io.tablelog.client.PreviousBatch;
@@ -367,13 +366,6 @@ class SequencingTest extends SequencingFixture {
     assertThatThrownBy(() -> upsertRow(writer, "c", 0, ROW).join())
         .hasMessageContaining("right on table secret");
     assertThat(table.findLastBatch("c")).isEmpty();
-  }
-
-  private static void waitForIdleSequencers(Table table) throws InterruptedException {
-    waitUntil(
-        () ->
-            table.getLeases().stream()
-                .noneMatch(lease -> lease.kind() == LeaseInfo.Kind.TRANSACTION));
   }
 
   private static List<String> listInputs(Table table) {

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ final class Route {
   private volatile List<ServerMonitor> ranks = List.of();
   private volatile List<ServerMonitor> servers = List.of();
   private volatile @Nullable LastAnswer lastAnswer;
+  private volatile OptionalLong reservationDelayNanos = OptionalLong.empty();
 
   private Route(
       List<ServerMonitor> ranks,
@@ -63,6 +65,14 @@ final class Route {
    */
   static Route createForReads(List<ServerMonitor> ranks, int index, RequestWindow window) {
     return new Route(ranks, index, false, window, window);
+  }
+
+  void recordReservationDelay(long nowNanos) {
+    reservationDelayNanos = OptionalLong.of(nowNanos);
+  }
+
+  boolean hasReservationDelaySince(long sinceNanos) {
+    return reservationDelayNanos.orElse(sinceNanos) - sinceNanos > 0;
   }
 
   /** Replaces the members. Commits stay on their committer, even if a new member outranks it. */

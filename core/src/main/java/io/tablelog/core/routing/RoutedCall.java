@@ -128,6 +128,7 @@ final class RoutedCall<R> implements RequestWindow.Waiter {
       Duration delay =
           Comparators.min(Duration.ofMillis(commit.getRetryAfterMs()), MAX_RESERVATION_POLL);
       setDeadline(delay.plus(settings.timeout()));
+      route.recordReservationDelay(scheduler.getNanoTime());
       window.removeRequest(this);
       scheduler.scheduleTask(delay, () -> window.submitRequest(this, false));
       return;

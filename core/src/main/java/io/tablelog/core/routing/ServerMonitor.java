@@ -326,7 +326,7 @@ final class ServerMonitor {
   }
 
   /** Requests ping more often than the timer does, because they act on the result. */
-  private void probeIfDue() {
+  void probeIfDue() {
     synchronized (this) {
       if (scheduler.getNanoTime() - lastPingNanos < PROBE_INTERVAL.toNanos() / 4) {
         return;

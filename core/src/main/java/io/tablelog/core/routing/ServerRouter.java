@@ -121,6 +121,22 @@ public final class ServerRouter {
     return members.values().stream().anyMatch(ServerMonitor::isReachable);
   }
 
+  /** Keeps the discovery running for a request that goes to the servers without this router. */
+  public void recordUnroutedRequest() {
+    var unused = prepareRequest.get();
+  }
+
+  /** Pings the servers after such a request has failed, so that the discovery sees an outage. */
+  public void probeServers() {
+    members.values().forEach(ServerMonitor::probeIfDue);
+  }
+
+  /** Returns whether a reservation has delayed a commit to {@code table} after a time. */
+  public boolean hasReservationDelaySince(String table, long sinceNanos) {
+    Route route = routes.getIfPresent(new RouteKey(table, OptionalInt.empty()));
+    return route != null && route.hasReservationDelaySince(sinceNanos);
+  }
+
   /** Adds a server that has just answered, also for the requests that are waiting. Idempotent. */
   public synchronized void addServer(String address, ServerConnection connection) {
     if (!members.containsKey(address)) {

@@ -12,7 +12,6 @@ import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.sequencer.index.IndexMemory;
 import io.tablelog.sequencer.index.KeyIndex;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -58,11 +57,6 @@ public final class ChangeBatchJob extends TableJob {
       return BatchGroups.awaitCommit(
           ChangeBatchRouter.submitBatch(table, environment, changes, member));
     }
-    Optional<JobResult> served =
-        BatchGroups.awaitCommit(ChangeBatchRouter.submitToServers(table, changes, member));
-    if (served.isPresent()) {
-      return served.get();
-    }
     try (FileStores fileStores = new FileStores(environment);
         Sequencer sequencer =
             new Sequencer(
@@ -70,7 +64,8 @@ public final class ChangeBatchJob extends TableJob {
                 fileStores,
                 ownWriterOptions,
                 new KeyIndex(table, fileStores, IndexMemory.SHARED))) {
-      return BatchGroups.awaitCommit(sequencer.submitBatch(changes, member));
+      return BatchGroups.awaitCommit(
+          ChangeBatchRouter.submitBatch(table, sequencer, changes, member));
     }
   }
 }

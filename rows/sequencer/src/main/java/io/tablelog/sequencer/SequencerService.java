@@ -90,6 +90,13 @@ public final class SequencerService {
     return outcome.whenComplete((response, failure) -> pendingCalls.remove(key, outcome));
   }
 
+  /** Returns whether {@link #submitBatch} would only join the work on an earlier copy. */
+  public boolean isPending(BatchRequest request) {
+    return pendingCalls.containsKey(
+        new CallKey(
+            new TableKey(request.getTable(), request.getIncarnation()), request.getMember()));
+  }
+
   private CompletableFuture<BatchResponse> commitBatch(Table table, BatchRequest request) {
     GroupedBatch member = BatchGroups.decodeMember(request.getMember());
     return switch (request.getKind()) {

@@ -16,6 +16,7 @@ import io.tablelog.client.FileAllocator;
 import io.tablelog.client.GroupRefusedException;
 import io.tablelog.client.GroupedBatch;
 import io.tablelog.client.PreviousBatch;
+import io.tablelog.client.SequencerClient;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicate;
@@ -100,6 +101,12 @@ public final class ShardedCommit {
       @Nullable BatchId batch, @Nullable PreviousBatch previous, Runnable checkInput) {
     GroupedBatch member =
         GroupedBatch.of(batch == null ? KeyedTable.generateBatchId() : batch, Sequencer.OPERATION);
+    return SequencerClient.runInWriterOrder(
+        table, member, () -> runRounds(member, previous, checkInput));
+  }
+
+  private Committed runRounds(
+      GroupedBatch member, @Nullable PreviousBatch previous, Runnable checkInput) {
     Duration longestRound = Duration.ZERO;
     for (int roundCount = 1; ; roundCount++) {
       Stopwatch stopwatch = Stopwatch.createStarted();

@@ -55,8 +55,7 @@ public final class SmallAppends {
     GroupedBatch member =
         GroupedBatch.of(batch == null ? KeyedTable.generateBatchId() : batch, OPERATION);
     return BatchGroups.awaitCommit(
-            SequencerClient.submitBatch(
-                table, BatchRequest.Kind.APPEND, member, content, rows.getByteCount()))
+            SequencerClient.submitAppend(table, member, content, rows.getByteCount()))
         .map(
             result ->
                 result.toBuilder()

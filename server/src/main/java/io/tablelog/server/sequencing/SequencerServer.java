@@ -31,6 +31,7 @@ public final class SequencerServer implements AutoCloseable {
   /** One server's batches for one table get a third of this. */
   private static final long MAX_PENDING_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 4;
 
+  private final PendingBatches batches;
   private final RpcListener listener;
 
   /** Binds {@code address}, and commits through {@code catalog}, which the caller closes. */
@@ -46,7 +47,9 @@ public final class SequencerServer implements AutoCloseable {
                 new AccessPolicy.Grant(
                     "server", LeaseHolders.hashToken(requireToken(environment)), Map.of())));
     Scheduler scheduler = SystemScheduler.getInstance();
-    SequencerService service = new SequencerService(catalog, environment);
+    batches =
+        new PendingBatches(
+            catalog, new SequencerService(catalog, environment), scheduler, MAX_PENDING_BYTE_COUNT);
     listener =
         new RpcListener(
             address,
@@ -57,8 +60,8 @@ public final class SequencerServer implements AutoCloseable {
             new ServerMetrics(scheduler));
     listener.serveBatches(
         new AdmissionControl(scheduler, MAX_PENDING_BATCH_COUNT, MAX_PENDING_BYTE_COUNT),
-        request -> request.getSerializedSize() + request.getValueByteCount(),
-        (server, request) -> service.submitBatch(request));
+        PendingBatches::countHeapBytes,
+        (server, request) -> batches.submitBatch(request));
     listener.servePings();
   }
 
@@ -79,5 +82,6 @@ public final class SequencerServer implements AutoCloseable {
   @Override
   public void close() {
     listener.close(Duration.ZERO);
+    batches.close();
   }
 }
