@@ -316,11 +316,15 @@ public final class Catalog implements AutoCloseable {
    * Passes to {@code visitor} the location of each object under the table's adopted roots that no
    * retained or future version lists, such as a source's metadata and the files that it had
    * removed. They keep a purge incomplete. Tablelog deletes none of them, because they may be
-   * another's.
+   * another's. Delta's commit files are omitted, because they keep writers from passing the fence.
    */
   public void visitUnlistedSourceFiles(String name, Consumer<String> visitor) {
+    visitSourceFiles(name, visitor, commitFile -> {});
+  }
+
+  void visitSourceFiles(String name, Consumer<String> visitor, Consumer<String> commitVisitor) {
     TableEngine engine = getEngine(resolveDirectory(name));
-    try (ExternalStores stores = new ExternalStores(environment)) {
+    try (ExternalStores stores = openExternalStores()) {
       Blocking.awaitResult(
           Failures.callTranslated(
               () ->
@@ -329,8 +333,13 @@ public final class Catalog implements AutoCloseable {
                       getObjectStore().getLocation(""),
                       stores::getDirectory,
                       ExternalStores::resolveLinks,
-                      visitor)));
+                      visitor,
+                      commitVisitor)));
     }
+  }
+
+  ExternalStores openExternalStores() {
+    return new ExternalStores(environment);
   }
 
   /**

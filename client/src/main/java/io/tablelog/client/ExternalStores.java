@@ -1,26 +1,32 @@
 package io.tablelog.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import io.tablelog.core.cleanup.UnlistedSourceFiles;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.runtime.HedgingObjectStore;
 import io.tablelog.core.runtime.SystemScheduler;
+import io.tablelog.core.state.MigrationSources;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.s3.ObjectStores;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Opens the stores of absolute locations on demand, one for each bucket. Thread-safe. */
 public final class ExternalStores implements AutoCloseable {
@@ -60,8 +66,34 @@ public final class ExternalStores implements AutoCloseable {
 
   /** Returns the store that holds {@code location}. It retries transient errors. */
   public ObjectStore getStore(String location) {
+    return openRoot(parseLocation(location).group(1));
+  }
+
+  /** An object's key in a store that can change it. */
+  public record WritableFile(ObjectStore store, String key) {}
+
+  /**
+   * Resolves {@code location} for a write or a deletion. A local store stages these under its root,
+   * so that is the adopted directory which contains the file, or else the file's own directory.
+   */
+  public WritableFile resolveForWrite(String location) {
+    if (!location.startsWith("/")) {
+      return new WritableFile(getStore(location), getKey(location));
+    }
+    Path path = Path.of(location);
+    Path parent = requireNonNull(path.getParent());
+    Path root =
+        Stream.iterate(parent, Objects::nonNull, Path::getParent)
+            .filter(
+                directory -> Files.exists(directory.resolve(MigrationSources.OWNER_MARKER_NAME)))
+            .findFirst()
+            .orElse(parent);
+    return new WritableFile(openRoot(root.toString()), root.relativize(path).toString());
+  }
+
+  private ObjectStore openRoot(String location) {
     return storesByRoot.computeIfAbsent(
-        parseLocation(location).group(1),
+        location,
         root ->
             new HedgingObjectStore(
                 ObjectStores.openStore(root, environment), SystemScheduler.getInstance()));
@@ -86,13 +118,15 @@ public final class ExternalStores implements AutoCloseable {
   /** Deletes the files at the absolute {@code locations}, and ignores absent ones. */
   public CompletableFuture<Void> deleteFiles(List<String> locations) {
     return CompletableFuture.allOf(
-        Multimaps.index(locations, this::getStore).asMap().entrySet().stream()
+        Multimaps.index(Lists.transform(locations, this::resolveForWrite), WritableFile::store)
+            .asMap()
+            .entrySet()
+            .stream()
             .map(
                 group ->
                     group
                         .getKey()
-                        .deleteObjects(
-                            group.getValue().stream().map(ExternalStores::getKey).toList()))
+                        .deleteObjects(group.getValue().stream().map(WritableFile::key).toList()))
             .toArray(CompletableFuture<?>[]::new));
   }
 

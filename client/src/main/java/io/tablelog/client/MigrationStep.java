@@ -1,5 +1,6 @@
 package io.tablelog.client;
 
+import io.tablelog.core.catalog.DirectoryHead;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.MigrationSource;
@@ -10,10 +11,12 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableDefinitionCodec;
+import io.tablelog.core.service.Right;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One commit of a migration. It lands only if the table is still at the version on which it began.
@@ -55,6 +58,22 @@ public final class MigrationStep implements AutoCloseable {
     return Blocking.awaitResult(snapshot.getSession().sendRead(request))
         .getSource()
         .getStreamPositionsList();
+  }
+
+  /** Throws unless the caller has the right that a step needs. */
+  public static void requireStepRight(Snapshot head) {
+    ReadResponse response =
+        Blocking.awaitResult(
+            head.getSession().sendRead(TableSession.selectAtLeast(head.getVersion())));
+    Blocking.awaitResult(
+        Failures.callTranslated(
+            () -> {
+              CatalogClient.getCaller(response)
+                  .checkRight(
+                      new DirectoryHead(head.getSession().getDirectory(), response).getName(),
+                      Right.ADMIN);
+              return CompletableFuture.completedFuture(response);
+            }));
   }
 
   /** Returns the store of the table of {@code snapshot}. */

@@ -11,6 +11,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableDefinitionCodec;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,12 +22,14 @@ import java.util.concurrent.CompletableFuture;
  * until a rewrite.
  *
  * @param previousDefinition the last definition with the fields {@code fieldIds}
+ * @param fieldIds empty for the fields of an earlier incarnation or of a migration's source, which
+ *     are all those that neither {@code previousDefinition} nor another drop has
  */
 public record ColumnDrop(
     long version, long timestampMs, TableDefinition previousDefinition, Set<Integer> fieldIds) {
   /**
    * Yields the drops that led to {@code definition}, which {@code definitionVersion} set, oldest
-   * first.
+   * first. They omit the fields that a later definition has again.
    */
   public static CompletableFuture<List<ColumnDrop>> listDrops(
       LogReader log, long headSequence, long definitionVersion, TableDefinition definition) {
@@ -34,6 +37,7 @@ public record ColumnDrop(
       return completedFuture(List.of());
     }
     Deque<ColumnDrop> drops = new ArrayDeque<>();
+    Set<Integer> laterIds = new HashSet<>();
     Alteration[] later = new Alteration[1];
     return readAlteration(log, headSequence, definitionVersion)
         .thenAccept(last -> later[0] = last)
@@ -46,20 +50,44 @@ public record ColumnDrop(
                             : readAlteration(log, headSequence, later[0].baseVersion())
                                 .thenApply(
                                     earlier -> {
+                                      laterIds.addAll(getFieldIds(later[0].definition()));
                                       later[0]
-                                          .findDrop(earlier.definition())
+                                          .findDrop(earlier.definition(), laterIds)
                                           .ifPresent(drops::addFirst);
                                       later[0] = earlier;
                                       return true;
                                     })))
-        .thenApply(unused -> List.copyOf(drops));
+        .thenApply(
+            unused -> {
+              // No entry refers to the alterations before an undrop, so their erasure is due at
+              // once.
+              if (later[0].isUndrop()) {
+                drops.addFirst(new ColumnDrop(0, 0, definition, Set.of()));
+              }
+              return List.copyOf(drops);
+            });
+  }
+
+  /**
+   * Yields the drop of the fields that a source had lost when its last step {@code version} ran.
+   */
+  public static CompletableFuture<ColumnDrop> readSourceDrop(
+      LogReader log, long headSequence, long version, TableDefinition definition) {
+    return LogSearch.findVersion(log, headSequence, version)
+        .thenCompose(log::readFile)
+        .thenApply(
+            file -> new ColumnDrop(version, file.body().getTimestampMs(), definition, Set.of()));
   }
 
   /** An entry that sets the definition. The {@code baseVersion} of a creation is 0. */
   private record Alteration(
-      long version, long baseVersion, long timestampMs, TableDefinition definition) {
-    Optional<ColumnDrop> findDrop(TableDefinition previous) {
-      Set<Integer> droppedIds = Sets.difference(getFieldIds(previous), getFieldIds(definition));
+      long version,
+      long baseVersion,
+      boolean isUndrop,
+      long timestampMs,
+      TableDefinition definition) {
+    Optional<ColumnDrop> findDrop(TableDefinition previous, Set<Integer> laterIds) {
+      Set<Integer> droppedIds = Sets.difference(getFieldIds(previous), laterIds);
       return droppedIds.isEmpty()
           ? Optional.empty()
           : Optional.of(new ColumnDrop(version, timestampMs, previous, Set.copyOf(droppedIds)));
@@ -84,6 +112,7 @@ public record ColumnDrop(
               return new Alteration(
                   version,
                   entry.getAlter().getBaseDefinitionVersion(),
+                  entry.hasUndrop(),
                   file.body().getTimestampMs(),
                   TableDefinitionCodec.decodeDefinition(
                       entry.hasAlter() ? entry.getAlter().getDefinition() : entry.getCreate()));

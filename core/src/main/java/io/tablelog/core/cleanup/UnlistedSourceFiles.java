@@ -59,13 +59,15 @@ public final class UnlistedSourceFiles {
    * and owner marker, and a warehouse under the root.
    *
    * @param resolveLinks gives all locations of one file the same spelling
+   * @param commitVisitor gets the Delta commit files instead, which must be emptied and not deleted
    */
   public static CompletableFuture<Void> visitFiles(
       TableEngine engine,
       String warehouseLocation,
       Function<String, Directory> openRoot,
       UnaryOperator<String> resolveLinks,
-      Consumer<String> visitor) {
+      Consumer<String> visitor,
+      Consumer<String> commitVisitor) {
     return engine
         .confirmHead()
         .thenCompose(
@@ -89,7 +91,11 @@ public final class UnlistedSourceFiles {
                                           openRoot.apply(source.getRoot()),
                                           warehouseLocation,
                                           hashes,
-                                          visitor)));
+                                          location ->
+                                              (MigrationSources.isCommitFile(source, location)
+                                                      ? commitVisitor
+                                                      : visitor)
+                                                  .accept(location))));
             });
   }
 

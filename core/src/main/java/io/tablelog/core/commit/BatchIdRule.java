@@ -15,10 +15,12 @@ public final class BatchIdRule {
 
   /** Rejects {@code entry} if it changes rows without the batch id that the table requires. */
   static void checkEntry(Entry entry, TableHeaderOrBuilder header) {
-    // The key of a group is generated even if all of its members are named.
+    // The key of a group is generated even if all of its members are named. A step of a migration
+    // is conditional on its read version, so it cannot repeat.
     if (entry.hasData()
         && entry.getData().getKind() != DataChange.Kind.COMPACTION
         && entry.getMembersCount() == 0
+        && !entry.getData().hasSource()
         && !isPartOfAlteration(entry)) {
       checkWriterId(entry.getBatch().getWriterId(), header);
     }

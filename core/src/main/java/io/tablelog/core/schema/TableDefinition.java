@@ -7,6 +7,7 @@ import com.google.common.base.Ascii;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** A table's schema, partitioning and properties. Immutable. */
 public final class TableDefinition implements Serializable {
   private static final long serialVersionUID = 1;
+
+  /** Fields that only foreign files have get ids from here on, which no schema reaches. */
+  private static final int FIRST_UNDECLARED_FIELD_ID = 2_000_000_000;
 
   private final Schema schema;
   private final Partitioning partitioning;
@@ -178,6 +182,58 @@ public final class TableDefinition implements Serializable {
       }
     }
     return new TableDefinition(schema, partitioning, lastFieldId, properties, names, primaryKey);
+  }
+
+  /**
+   * Returns this definition with a name mapping that has the exact spelling {@code name} under
+   * {@code parentFieldId}. A name that denotes no field is retired, like that of a dropped field.
+   * Internal to migration.
+   */
+  public TableDefinition withStoredName(int parentFieldId, String name) {
+    int fieldId =
+        findImportedFieldId(parentFieldId, name)
+            .orElse(FIRST_UNDECLARED_FIELD_ID + retiredNames.size());
+    Optional<Field> field = schema.findField(fieldId);
+    RetiredName stored = new RetiredName(parentFieldId, name, fieldId, hasPhysicalNames());
+    if (retiredNames.contains(stored)
+        || (field.isPresent() && getImportedSpellings(fieldId).contains(name))) {
+      return this;
+    }
+    List<RetiredName> names = new ArrayList<>(retiredNames);
+    // A retired name hides the current one that differs only in case.
+    if (field.isPresent() && !hasPhysicalNames() && !isRetired(names, parentFieldId, name)) {
+      names.add(
+          new RetiredName(parentFieldId, field.get().name(), fieldId, /* isPhysical= */ false));
+    }
+    names.add(stored);
+    return new TableDefinition(schema, partitioning, lastFieldId, properties, names, primaryKey);
+  }
+
+  /**
+   * Applies {@link #withStoredName} to the mapped names of {@code earlier}. Internal to migration.
+   */
+  public TableDefinition withStoredNamesOf(TableDefinition earlier) {
+    TableDefinition result = this;
+    Map<Integer, Integer> newIds = new HashMap<>();
+    for (RetiredName retired : earlier.retiredNames) {
+      int parentId = newIds.getOrDefault(retired.parentFieldId(), retired.parentFieldId());
+      result = result.withStoredName(parentId, retired.name());
+      newIds.put(
+          retired.fieldId(), result.findImportedFieldId(parentId, retired.name()).orElseThrow());
+    }
+    return result;
+  }
+
+  /** Returns whether a name of this mapping denoted another field in {@code earlier}. */
+  public boolean reassignsNamesOf(TableDefinition earlier) {
+    return schema.getFieldsById().keySet().stream()
+        .anyMatch(
+            fieldId ->
+                getImportedNames(fieldId).stream()
+                    .flatMap(
+                        name ->
+                            earlier.findImportedFieldId(schema.getParentId(fieldId), name).stream())
+                    .anyMatch(earlierId -> !earlierId.equals(fieldId)));
   }
 
   /** Physical names precede all others. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The sources of a table's migrated incarnations, and the batches that those had committed. */
@@ -23,6 +24,8 @@ public final class MigrationSources {
 
   /** The object in an adopted root that names the table which owns its files. */
   public static final String OWNER_MARKER_NAME = "_tablelog_owner";
+
+  private static final Pattern DELTA_COMMIT_NAME = Pattern.compile("\\d{20}\\.json");
 
   private MigrationSources() {}
 
@@ -38,6 +41,17 @@ public final class MigrationSources {
                 source.getRoot(),
                 source.getSnapshotId() + 1))
         : Set.of(marker);
+  }
+
+  /**
+   * Returns whether {@code location} is a commit file of a Delta {@code source}. It must not be
+   * deleted, because a writer that has read an earlier version would commit there, below the fence.
+   */
+  public static boolean isCommitFile(MigrationSource source, String location) {
+    String directory = source.getRoot() + "/_delta_log/";
+    return source.getFormat() == MigrationSource.Format.DELTA
+        && location.startsWith(directory)
+        && DELTA_COMMIT_NAME.matcher(location.substring(directory.length())).matches();
   }
 
   /** Returns the source of the current incarnation, or of the one that an undrop continues. */

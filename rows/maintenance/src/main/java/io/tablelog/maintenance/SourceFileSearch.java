@@ -1,6 +1,7 @@
 package io.tablelog.maintenance;
 
 import io.tablelog.client.Catalog;
+import io.tablelog.client.SourceErasure;
 import io.tablelog.client.TablelogException;
 import io.tablelog.core.cleanup.ErasureDelay;
 import java.util.ArrayList;
@@ -8,7 +9,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Reports the objects of an adopted source that keep a purge incomplete. */
+/**
+ * Erases Delta's commit files, and reports the other objects of an adopted source that keep a purge
+ * incomplete.
+ */
 final class SourceFileSearch {
   private static final int MAX_NAMED_FILE_COUNT = 10;
 
@@ -18,7 +22,8 @@ final class SourceFileSearch {
     List<String> examples = new ArrayList<>();
     AtomicLong fileCount = new AtomicLong();
     try {
-      catalog.visitUnlistedSourceFiles(
+      SourceErasure.eraseCommitFiles(
+          catalog,
           reference,
           location -> {
             if (fileCount.incrementAndGet() <= MAX_NAMED_FILE_COUNT) {
@@ -27,7 +32,7 @@ final class SourceFileSearch {
           });
     } catch (TablelogException | IllegalStateException failure) {
       return createDelay(
-          "Cannot search the adopted source for objects with deleted rows: "
+          "Cannot search the adopted source for objects with deleted rows, or empty its Delta commit files: "
               + failure.getMessage());
     }
     return examples.isEmpty()

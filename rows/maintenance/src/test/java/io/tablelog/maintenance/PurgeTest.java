@@ -753,6 +753,21 @@ class PurgeTest extends WarehouseTest {
   }
 
   @Test
+  void erasesAColumnThatWasDroppedBeforeAnUndrop() throws InterruptedException {
+    commitFileAfterItsColumnIsDropped();
+    catalog.dropTable("users");
+    catalog.undropTable("users");
+    users = catalog.loadTable("users");
+    users.alterTable(SchemaChange.addColumn("age", PrimitiveType.INT));
+    engine.appendRows(users, RowSource.ofRows(List.of(List.of(1, 30)))).commitWithoutBatchId();
+
+    assertThat(purgeUsers(Predicates.alwaysTrue(), NO_RETENTION).rewrittenFileCount()).isEqualTo(1);
+
+    assertThat(listKeysWithSecret()).isEmpty();
+    assertThat(purgeUsers(Predicates.alwaysTrue(), NO_RETENTION).rewrittenFileCount()).isZero();
+  }
+
+  @Test
   void namesTheImportLocationOfADroppedTable() throws Exception {
     importUsers();
     catalog.dropTable("users");

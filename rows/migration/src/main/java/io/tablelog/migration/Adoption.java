@@ -4,18 +4,24 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Maps;
 import io.tablelog.client.BatchId;
+import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.MigrationStep;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
+import io.tablelog.client.TablelogException;
 import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.format.StreamPosition;
 import io.tablelog.core.state.MigrationSources;
+import io.tablelog.migration.iceberg.CatalogEntry;
 import io.tablelog.migration.source.SourceStorage;
 import io.tablelog.migration.source.SourceTable;
+import io.tablelog.storage.StorageException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * Fences a table's source, and commits its last state together with the change of ownership. Every
@@ -23,61 +29,105 @@ import java.util.TreeMap;
  */
 record Adoption(
     Table table, MigrationSource followed, SourceStorage storage, MigrationOptions options) {
+  /**
+   * Bounds the attempts beside scheduled runs of migrate, or changes of the source's definition.
+   */
+  private static final int MAX_ATTEMPT_COUNT = 100;
+
   MigrationResult adoptSource() {
     if (followed.getPhase() == MigrationSource.Phase.ADOPTED) {
-      return addPositions(
-          new MigrationResult(
-              followed.getVersion(), followed.getSnapshotId(), true, 0, 0, Map.of(), List.of()));
+      return finishAdoption(describeAdoption(followed));
     }
     checkArgument(
         followed.getIsInCatalog() != options.catalogProperties.isEmpty(),
         "adopt needs --catalog if and only if the last migrate had it");
+    MigrationStep.requireStepRight(table.getSnapshot());
     OwnerMarker marker = new OwnerMarker(storage, followed.getRoot(), table);
     marker.checkAvailable();
-
     // Whatever takes time in proportion to the table, or may be refused, precedes the fence.
-    CatchUp first = beginCatchUp();
-    var unused = readPositions(first.getSource());
-    long verifiedVersion = first.commitChanges(/* verifiesFiles= */ false, () -> {}).version();
+    long verifiedVersion =
+        retryConflicts(
+            () -> {
+              CatchUp first = beginCatchUp();
+              var unused = readPositions(first.getSource());
+              first.setComparesAllFiles();
+              return first.commitChanges(/* verifiesFiles= */ false, () -> {}).version();
+            });
     FilePresence.checkAllFiles(
         storage, table.getSnapshotAt(verifiedVersion), followed.getRoot(), options.listener);
     Optional<SourceTable> fenced = fenceSource();
+    MigrationResult result;
     try {
       options.listener.reportProgress("Committing the source's last changes", 0, 0);
-      CatchUp last = beginCatchUp();
-      last.setAdoption(readPositions(last.getSource()));
-      return addPositions(
-          last.commitChanges(
-              /* verifiesFiles= */ true,
-              () -> {
-                last.getSource().checkFinalState();
-                marker.createMarker();
-              }));
+      result = retryConflicts(() -> commitAdoption(marker));
     } catch (IllegalArgumentException refusal) {
       Snapshot head = table.getSnapshot();
       if (head.findFollowedSource().isEmpty()) {
-        return new Adoption(table, MigrationStep.findSource(head).orElseThrow(), storage, options)
-            .adoptSource();
+        return finishAdoption(describeAdoption(MigrationStep.findSource(head).orElseThrow()));
       }
       // The fence must stay if another table has adopted the source.
       marker.checkAvailable();
       throw fenced.isEmpty()
           ? refusal
           : new IllegalArgumentException(
-              "%s. The source is fenced; to write to it again, %s"
-                  .formatted(refusal.getMessage(), fenced.get().describeFenceRemoval()),
+              "%s. The source is fenced; to write to it again, delete %s if it exists, and %s"
+                  .formatted(
+                      refusal.getMessage(),
+                      marker.getLocation(),
+                      fenced.get().describeFenceRemoval()),
               refusal);
+    } catch (TablelogException | StorageException failure) {
+      // The adoption may have committed, so the fence must stay.
+      throw fenced.isEmpty()
+          ? failure
+          : new IllegalStateException(
+              "%s. The source is fenced; run adopt again".formatted(failure.getMessage()), failure);
+    }
+    return finishAdoption(result);
+  }
+
+  private MigrationResult commitAdoption(OwnerMarker marker) {
+    CatchUp last = beginCatchUp();
+    last.setAdoption(readPositions(last.getSource()));
+    return last.commitChanges(
+        /* verifiesFiles= */ true,
+        () -> {
+          last.getSource().checkFinalState();
+          marker.createMarker();
+        });
+  }
+
+  private static MigrationResult describeAdoption(MigrationSource adopted) {
+    return new MigrationResult(
+        adopted.getVersion(), adopted.getSnapshotId(), true, 0, 0, Map.of(), List.of());
+  }
+
+  /** A conflict shows that another run has caught up meanwhile. */
+  private static <T> T retryConflicts(Supplier<T> attempt) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return attempt.get();
+      } catch (CommitConflictException conflict) {
+        if (attemptCount == MAX_ATTEMPT_COUNT) {
+          throw conflict;
+        }
+      }
     }
   }
 
   /** Returns empty if the adoption is forced, and the source cannot be fenced. */
   private Optional<SourceTable> fenceSource() {
-    while (true) {
-      CatchUp catchUp = beginCatchUp();
-      catchUp.commitChanges(/* verifiesFiles= */ true, () -> {});
+    for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
+      SourceTable source =
+          retryConflicts(
+              () -> {
+                CatchUp catchUp = beginCatchUp();
+                catchUp.commitChanges(/* verifiesFiles= */ true, () -> {});
+                return catchUp.getSource();
+              });
       try {
-        if (catchUp.getSource().tryFence()) {
-          return Optional.of(catchUp.getSource());
+        if (source.tryFence()) {
+          return Optional.of(source);
         }
       } catch (UnsupportedOperationException e) {
         checkArgument(
@@ -87,6 +137,9 @@ record Adoption(
         return Optional.empty();
       }
     }
+    throw new IllegalStateException(
+        "its definition changed before each of %s attempts to fence it; stop the job that alters it"
+            .formatted(MAX_ATTEMPT_COUNT));
   }
 
   private CatchUp beginCatchUp() {
@@ -109,7 +162,7 @@ record Adoption(
         positions.size(),
         MigrationSources.MAX_STREAM_POSITION_COUNT);
     return positions.entrySet().stream()
-        .map(position -> BatchId.of(position.getKey(), position.getValue()))
+        .map(position -> createBatchId(position.getKey(), position.getValue()))
         .map(
             batch ->
                 StreamPosition.newBuilder()
@@ -119,7 +172,25 @@ record Adoption(
         .toList();
   }
 
-  private MigrationResult addPositions(MigrationResult result) {
+  private static BatchId createBatchId(String writerId, long batchNumber) {
+    try {
+      return BatchId.of(writerId, batchNumber);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "its stream '%s' cannot be a writer id (%s); give the job another id, and expire this one with delta.setTransactionRetentionDuration or expire_snapshots"
+              .formatted(writerId, e.getMessage()),
+          e);
+    }
+  }
+
+  /** Before the adoption's commit, gc.enabled=false would make the table disown the files. */
+  private MigrationResult finishAdoption(MigrationResult result) {
+    List<String> warnings = new ArrayList<>(result.warnings());
+    if (followed.getIsInCatalog() && !options.catalogProperties.isEmpty()) {
+      warnings.addAll(
+          new CatalogEntry(followed.getLocation(), options.catalogProperties, options.environment)
+              .protectAdoptedTable(followed.getTableId()));
+    }
     Map<String, Long> positions = new TreeMap<>();
     MigrationStep.readStreamPositions(table.getSnapshot())
         .forEach(position -> positions.put(position.getWriterId(), position.getBatchNumber()));
@@ -130,6 +201,6 @@ record Adoption(
         result.addedFileCount(),
         result.removedFileCount(),
         positions,
-        result.warnings());
+        warnings);
   }
 }

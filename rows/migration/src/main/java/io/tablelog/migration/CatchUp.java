@@ -6,9 +6,11 @@ import static io.tablelog.parquet.store.Transfers.awaitResult;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterables;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.MigrationStep;
 import io.tablelog.client.Snapshot;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.format.MigrationSource.Phase;
@@ -25,11 +27,13 @@ import io.tablelog.parquet.deletion.DeletionVectorWriter;
 import io.tablelog.parquet.format.FileProfile;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a table, which need not exist, from its head to the current state of its source. */
@@ -42,6 +46,8 @@ final class CatchUp {
   private final @Nullable MigrationSource previous;
   private final SourceTable source;
   private final MigrationSource.Builder next;
+
+  private boolean comparesAllFiles;
 
   /** {@code head} was read before the source is opened here, so the source is not behind it. */
   CatchUp(
@@ -95,16 +101,25 @@ final class CatchUp {
             .describeSource()
             .setTimeZone(timeZone)
             .addAllDiscardedFeatures(discarded)
+            .setInspectionRevision(FileChecks.REVISION)
             .setPhase(Phase.FOLLOWING);
-    if (head == null) {
+    if (head == null || declared.getPhase() == Phase.LOADING) {
       OwnerMarker.checkAbsent(storage, next.getRoot());
     } else {
+      new OwnerMarker(storage, next.getRoot(), catalog.loadTable(name)).checkAvailable();
+    }
+    if (head != null) {
       checkSuccessor(head, declared);
     }
   }
 
   SourceTable getSource() {
     return source;
+  }
+
+  /** Makes {@link #commitChanges} independent of the source's history and of earlier runs. */
+  void setComparesAllFiles() {
+    comparesAllFiles = true;
   }
 
   /** Makes {@link #commitChanges} adopt the source, which must no longer change. */
@@ -120,19 +135,28 @@ final class CatchUp {
    */
   MigrationResult commitChanges(boolean verifiesFiles, Runnable beforeCommit) {
     try (FileSpool spool = new FileSpool()) {
-      FileChecks checks = new FileChecks(storage, source.getDefinition(), !options.inspectsSample);
-      List<DataFile> removed =
-          new FileDifference(source, head, options.listener)
-              .compareFiles(
-                  file -> {
-                    checks.checkFile(file.file());
-                    if (verifiesFiles) {
-                      storage.checkSize(file.file().getPath(), file.file().getByteCount());
-                    }
-                    spool.addFile(file);
-                  });
-      Map<FileProfile.Defect, String> defects = checks.finishChecks();
       TableDefinition definition = source.getDefinition();
+      boolean reassignsNames = false;
+      boolean rechecksFiles = false;
+      if (head != null) {
+        definition = definition.withStoredNamesOf(head.getDefinition());
+        reassignsNames =
+            definition.reassignsNamesOf(head.getDefinition()) && hasFileWithoutIds(head);
+        rechecksFiles =
+            reassignsNames
+                || requireNonNull(previous).getInspectionRevision() < FileChecks.REVISION;
+      }
+      // The statistics of a reassigned name are wrong, whatever the user has declared.
+      FileChecks checks =
+          new FileChecks(storage, definition, !options.inspectsSample || reassignsNames);
+      List<DataFile> removed = collectChanges(spool, checks, verifiesFiles, rechecksFiles);
+      Map<FileProfile.Defect, String> defects = checks.finishChecks();
+      definition = checks.addStoredNames();
+      next.setHasPortableFooters(
+              previous == null || rechecksFiles || previous.getHasPortableFooters())
+          .setHasOnlyDeclaredFields(
+              previous == null || rechecksFiles || previous.getHasOnlyDeclaredFields());
+      checks.updateGuarantees(next);
       if (defects.keySet().stream().anyMatch(FileProfile.Defect::affectsOnlyFilters)) {
         definition =
             definition.withProperties(Map.of(TableProperties.ICEBERG_SERVER_PLANNING, "true"));
@@ -169,6 +193,47 @@ final class CatchUp {
           Map.of(),
           warnings);
     }
+  }
+
+  private static boolean hasFileWithoutIds(Snapshot table) {
+    return !Iterables.all(table.iterateFiles(Predicates.alwaysTrue()), DataFile::hasFieldIds);
+  }
+
+  /**
+   * Adds the new files to {@code spool}, and returns those to remove.
+   *
+   * @param rechecksFiles whether the files that stay are checked too, and replaced if need be
+   */
+  private List<DataFile> collectChanges(
+      FileSpool spool, FileChecks checks, boolean verifiesFiles, boolean rechecksFiles) {
+    FileDifference difference = new FileDifference(source, head, options.listener);
+    Consumer<SourceFile> additions =
+        file -> {
+          SourceFile checked = checks.checkFile(file);
+          if (verifiesFiles) {
+            storage.checkSize(file.file().getPath(), file.file().getByteCount());
+          }
+          spool.addFile(checked);
+        };
+    List<DataFile> removed =
+        Collections.synchronizedList(
+            new ArrayList<>(
+                comparesAllFiles
+                    ? difference.compareAllFiles(additions)
+                    : difference.compareFiles(additions)));
+    if (rechecksFiles) {
+      difference.visitKeptFiles(
+          removed,
+          (file, deletedPositions) ->
+              checks
+                  .recheckFile(file, deletedPositions)
+                  .ifPresent(
+                      replacement -> {
+                        removed.add(file);
+                        spool.addFile(replacement);
+                      }));
+    }
+    return removed;
   }
 
   private void checkSuccessor(Snapshot table, MigrationSource last) {

@@ -2,31 +2,45 @@ package io.tablelog.migration;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableList;
 import io.tablelog.client.ExternalStores;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.StructType;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Type;
 import io.tablelog.jobs.importing.FileInspector;
 import io.tablelog.migration.source.ParallelTasks;
+import io.tablelog.migration.source.SourceFile;
 import io.tablelog.migration.source.SourceStorage;
 import io.tablelog.parquet.format.FileProfile;
 import io.tablelog.parquet.format.ParquetField;
 import io.tablelog.parquet.format.ParquetFooter;
 import io.tablelog.parquet.format.ParquetTypes;
+import io.tablelog.parquet.format.StoredSchema;
 import io.tablelog.storage.ObjectKeys;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Checks the paths of all new files, and the content of a sample of them, or of all. Thread-safe.
  */
 final class FileChecks {
+  /** Grows when a check is added, so that the next run inspects the table's files again. */
+  static final int REVISION = 1;
+
   private static final int SAMPLE_FILE_COUNT = 256;
 
   /** Beyond this many bytes of sampled files, only footers are read. */
@@ -40,10 +54,15 @@ final class FileChecks {
   private final boolean inspectsAll;
 
   /** The files with the lowest path hashes. */
-  private final TreeMap<Long, DataFile> sample = new TreeMap<>();
+  private final TreeMap<Long, SourceFile> sample = new TreeMap<>();
 
   private volatile long maxSampledHash = Long.MAX_VALUE;
   private final Map<FileProfile.Defect, String> examplesByDefect = new ConcurrentHashMap<>();
+
+  /** The path of each field in the files without field ids. */
+  private final Set<List<String>> storedPaths = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean hasUndeclaredField;
 
   FileChecks(SourceStorage storage, TableDefinition definition, boolean inspectsAll) {
     this.storage = storage;
@@ -51,7 +70,9 @@ final class FileChecks {
     this.inspectsAll = inspectsAll;
   }
 
-  void checkFile(DataFile file) {
+  /** Returns {@code source} with statistics that hold, unless only a sample is inspected. */
+  SourceFile checkFile(SourceFile source) {
+    DataFile file = source.file();
     String path = file.getPath();
     ObjectKeys.validateKey(ExternalStores.getKey(path));
     int dataIndex = path.lastIndexOf("/data/");
@@ -60,12 +81,35 @@ final class FileChecks {
             || !TABLELOG_DATA_KEY.matcher(path).region(dataIndex, path.length()).matches(),
         "file %s belongs to a Tablelog table, whose cleanup may delete it",
         path);
-    long hash = file.computePathHash();
-    if (inspectsAll) {
-      inspectFile(file, /* readsValues= */ true);
-    } else if (hash <= maxSampledHash) {
+    if (!inspectsAll) {
+      offerToSample(source);
+      return source;
+    }
+    return new SourceFile(
+        inspectFile(file, /* readsValues= */ true, ValueChecks::correctStatistics),
+        source.deletedPositions());
+  }
+
+  /** Checks a file that the table has, and returns its replacement if its statistics are wrong. */
+  Optional<SourceFile> recheckFile(DataFile file, RoaringBitmap deletedPositions) {
+    if (!inspectsAll) {
+      offerToSample(new SourceFile(file, deletedPositions));
+      return Optional.empty();
+    }
+    return inspectFile(
+        file,
+        /* readsValues= */ true,
+        values ->
+            values.hasValidStatistics()
+                ? Optional.empty()
+                : Optional.of(new SourceFile(values.correctStatistics(), deletedPositions)));
+  }
+
+  private void offerToSample(SourceFile source) {
+    long hash = source.file().computePathHash();
+    if (hash <= maxSampledHash) {
       synchronized (sample) {
-        sample.put(hash, file);
+        sample.put(hash, source);
         if (sample.size() > SAMPLE_FILE_COUNT) {
           maxSampledHash = sample.pollLastEntry().getKey();
         }
@@ -81,13 +125,67 @@ final class FileChecks {
     AtomicLong byteCount = new AtomicLong();
     ParallelTasks.runTasks(
         sample.values().iterator(),
-        file -> inspectFile(file, byteCount.getAndAdd(file.getByteCount()) < SAMPLE_BYTE_COUNT));
+        source ->
+            checkArgument(
+                inspectFile(
+                    source.file(),
+                    byteCount.getAndAdd(source.file().getByteCount()) < SAMPLE_BYTE_COUNT,
+                    // Delta's statistics may cover only the live rows.
+                    values -> !source.deletedPositions().isEmpty() || values.hasValidStatistics()),
+                "the source's statistics of file %s contradict its rows; omit --inspect-sample, so that they are corrected",
+                source.file().getPhysicalPath()));
     return examplesByDefect;
   }
 
-  private void inspectFile(DataFile file, boolean readsValues) {
+  /** Clears each guarantee of {@code source} that the checked files do not keep. */
+  void updateGuarantees(MigrationSource.Builder source) {
+    boolean hasSkippedFile = maxSampledHash != Long.MAX_VALUE;
+    if (hasSkippedFile
+        || !examplesByDefect.keySet().stream().allMatch(FileProfile.Defect::affectsOnlyFilters)) {
+      source.clearHasPortableFooters();
+    }
+    if (hasSkippedFile || hasUndeclaredField) {
+      source.clearHasOnlyDeclaredFields();
+    }
+  }
 
-    ParquetFooter footer = storage.readFooter(file.getPath(), file.getByteCount());
+  /**
+   * Returns the definition with every name of the inspected files in its name mapping. So readers
+   * find each spelling, and no later column takes over the values of an undeclared one.
+   */
+  TableDefinition addStoredNames() {
+    TableDefinition result = definition;
+    for (List<String> path :
+        ImmutableList.sortedCopyOf(
+            Comparators.lexicographical(Comparator.<String>naturalOrder()), storedPaths)) {
+      int fieldId = Schema.ROOT_ID;
+      for (String name : path) {
+        result = result.withStoredName(fieldId, name);
+        fieldId = result.findImportedFieldId(fieldId, name).orElseThrow();
+      }
+    }
+    return result;
+  }
+
+  private void collectPaths(ParquetField parent, List<String> parentPath) {
+    for (int index = 0; index < parent.children().size(); index++) {
+      ParquetField child = parent.children().get(index);
+      String name =
+          switch (parent.shape()) {
+            case LIST -> "element";
+            case MAP -> index == 0 ? "key" : "value";
+            case STRUCT, SCALAR -> child.getName();
+          };
+      List<String> path = ImmutableList.<String>builder().addAll(parentPath).add(name).build();
+      storedPaths.add(path);
+      collectPaths(child, path);
+    }
+  }
+
+  private <T> T inspectFile(
+      DataFile file, boolean readsValues, Function<ValueChecks, T> checkStatistics) {
+    String path = file.getPhysicalPath();
+    ParquetFooter footer = storage.readFooter(path, file.getByteCount());
     try {
       checkArgument(
           footer.getRowCount() == file.getPhysicalRowCount(),
@@ -101,20 +199,36 @@ final class FileChecks {
           "no column has a field id, and the source has no name mapping");
       checkMembers(file, footer.getRoot(), definition.getSchema().getFields());
       checkPartitionColumns(file, footer.getRoot());
+      StoredSchema stored = new StoredSchema(footer.getRoot(), file.hasFieldIds(), definition);
       FileProfile profile =
-          readsValues
-              ? FileProfile.checkForeignFile(
-                  footer, storage.openRanges(file.getPath(), file.getByteCount()))
-              : FileProfile.inspectFooter(footer);
-      profile
-          .columnsByDefect()
-          .keySet()
-          .forEach(
-              defect ->
-                  examplesByDefect.putIfAbsent(
-                      defect, "in %s, %s".formatted(file.getPath(), profile.describeDefects())));
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException("in file " + file.getPath() + ", " + e.getMessage(), e);
+          (readsValues
+                  ? FileProfile.checkForeignFile(
+                      footer, storage.openRanges(path, file.getByteCount()))
+                  : FileProfile.inspectFooter(footer))
+              .withDefectsOf(
+                  stored.findDefects().withoutDefect(FileProfile.Defect.UNMAPPED_SPELLING));
+      for (FileProfile.Defect defect : profile.columnsByDefect().keySet()) {
+        examplesByDefect.putIfAbsent(
+            defect, "in %s, %s".formatted(path, profile.describeDefects()));
+      }
+      if (stored.hasUndeclaredField(Set.of())) {
+        hasUndeclaredField = true;
+      }
+      if (!file.hasFieldIds()) {
+        collectPaths(footer.getRoot(), List.of());
+      }
+      ValueChecks values =
+          new ValueChecks(
+              storage,
+              definition,
+              file,
+              footer,
+              readsValues
+                  && !profile.columnsByDefect().containsKey(FileProfile.Defect.NAN_OUTSIDE_BOUNDS));
+      values.checkPartition();
+      return checkStatistics.apply(values);
+    } catch (IllegalArgumentException | ArithmeticException e) {
+      throw new IllegalArgumentException("in file " + path + ", " + e.getMessage(), e);
     }
   }
 
@@ -133,11 +247,9 @@ final class FileChecks {
 
   private void checkMembers(DataFile file, ParquetField struct, List<Field> fields) {
     for (Field field : fields) {
-      if (file.getPartition().indexOf(field.id()) < 0) {
-        struct
-            .findChild(field, definition, file.hasFieldIds())
-            .ifPresent(stored -> checkField(file, stored, field));
-      }
+      struct
+          .findChild(field, definition, file.hasFieldIds())
+          .ifPresent(stored -> checkField(file, stored, field));
     }
   }
 

@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static io.tablelog.parquet.store.Transfers.awaitResult;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import io.tablelog.client.MigrationStep;
 import io.tablelog.client.Snapshot;
 import io.tablelog.core.expression.PartitionPredicates;
@@ -12,6 +14,7 @@ import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.schema.TableDefinition;
@@ -32,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
@@ -60,7 +64,8 @@ record FileDifference(SourceTable source, @Nullable Snapshot head, ProgressListe
   }
 
   /**
-   * Returns empty, without adding a file, if the changes do not explain the source's file count.
+   * Returns empty, without adding a file, if the changes do not explain the source's file count, or
+   * remove a file that is not found.
    */
   private Optional<List<DataFile>> compareChanges(
       SourceChanges changes, Consumer<SourceFile> additions) {
@@ -71,6 +76,7 @@ record FileDifference(SourceTable source, @Nullable Snapshot head, ProgressListe
       partitions.add(Optional.of(file.file().getPartition()));
     }
     Snapshot table = requireNonNull(head);
+    Set<String> unmatchedPaths = new HashSet<>(changes.formerPaths());
     List<DataFile> removed = new ArrayList<>();
     Iterable<DataFile> candidates =
         partitions.isEmpty()
@@ -83,6 +89,7 @@ record FileDifference(SourceTable source, @Nullable Snapshot head, ProgressListe
                 added.containsKey(file.getPhysicalPath())
                     || changes.removedPaths().containsKey(file.getPhysicalPath())),
         (file, fingerprint) -> {
+          unmatchedPaths.remove(file.getPhysicalPath());
           SourceFile live = added.get(file.getPhysicalPath());
           if (live != null && live.computeFingerprint() == fingerprint) {
             added.remove(file.getPhysicalPath());
@@ -91,7 +98,7 @@ record FileDifference(SourceTable source, @Nullable Snapshot head, ProgressListe
           }
         });
     long fileCount = table.getFileCount() + added.size() - removed.size();
-    if (changes.fileCount().orElse(fileCount) != fileCount) {
+    if (changes.fileCount().orElse(fileCount) != fileCount || !unmatchedPaths.isEmpty()) {
       return Optional.empty();
     }
     ParallelTasks.runTasks(added.values().iterator(), additions);
@@ -113,7 +120,7 @@ record FileDifference(SourceTable source, @Nullable Snapshot head, ProgressListe
   }
 
   /** Holds 16 bytes for each file that stays. */
-  private List<DataFile> compareAllFiles(Consumer<SourceFile> additions) {
+  List<DataFile> compareAllFiles(Consumer<SourceFile> additions) {
     Iterable<DataFile> tableFiles =
         head == null ? List.of() : head.iterateFiles(Predicates.alwaysTrue());
     LongStream.Builder unsorted = LongStream.builder();
@@ -122,6 +129,7 @@ record FileDifference(SourceTable source, @Nullable Snapshot head, ProgressListe
     BitSet keptIndexes = new BitSet();
     LongStream.Builder pathHashes = LongStream.builder();
     AtomicLong readCount = new AtomicLong();
+    listener.reportProgress("Reading the source's files", 0, 0);
     source.visitFiles(
         file -> {
           int index =
@@ -178,18 +186,36 @@ record FileDifference(SourceTable source, @Nullable Snapshot head, ProgressListe
     }
   }
 
+  /**
+   * Passes the table's files that are not among {@code removed} to {@code visitor}, concurrently.
+   */
+  void visitKeptFiles(List<DataFile> removed, BiConsumer<DataFile, RoaringBitmap> visitor) {
+    Set<DataFile> excluded = new HashSet<>(removed);
+    ParallelTasks.runTasks(
+        readVectors(
+                Iterables.filter(
+                    requireNonNull(head)
+                        .withStatistics(StatisticsSelection.ALL)
+                        .iterateFiles(Predicates.alwaysTrue()),
+                    file -> !excluded.contains(file)))
+            .iterator(),
+        file -> visitor.accept(copyFile(file.file()), file.deletedPositions()));
+  }
+
   private void visitFingerprints(Iterable<DataFile> tableFiles, ObjLongConsumer<DataFile> visitor) {
-    for (List<DataFile> files : Iterables.partition(tableFiles, FILES_PER_VECTOR_READ)) {
-      List<RoaringBitmap> vectors =
-          awaitResult(
-              new DeletionVectorReader(MigrationStep.getTableStore(requireNonNull(head)))
-                  .readVectors(files));
-      for (int index = 0; index < files.size(); index++) {
-        visitor.accept(
-            files.get(index),
-            new SourceFile(files.get(index), vectors.get(index)).computeFingerprint());
-      }
-    }
+    readVectors(tableFiles).forEach(file -> visitor.accept(file.file(), file.computeFingerprint()));
+  }
+
+  private Iterable<SourceFile> readVectors(Iterable<DataFile> tableFiles) {
+    return FluentIterable.from(Iterables.partition(tableFiles, FILES_PER_VECTOR_READ))
+        .transformAndConcat(
+            files -> {
+              List<RoaringBitmap> vectors =
+                  awaitResult(
+                      new DeletionVectorReader(MigrationStep.getTableStore(requireNonNull(head)))
+                          .readVectors(files));
+              return Streams.zip(files.stream(), vectors.stream(), SourceFile::new).toList();
+            });
   }
 
   /** A scanned file keeps its whole page in memory. */

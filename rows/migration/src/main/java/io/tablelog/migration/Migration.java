@@ -12,6 +12,7 @@ import io.tablelog.parquet.store.FileStores;
 import io.tablelog.storage.StorageException;
 import java.util.concurrent.CancellationException;
 import java.util.function.Function;
+import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.exceptions.ValidationException;
 
 /**
@@ -65,7 +66,10 @@ public final class Migration {
       String action, MigrationOptions options, Function<SourceStorage, MigrationResult> run) {
     try (FileStores stores = new FileStores(options.environment)) {
       return run.apply(new SourceStorage(stores));
-    } catch (IllegalArgumentException | KernelException | ValidationException e) {
+    } catch (IllegalArgumentException
+        | KernelException
+        | ValidationException
+        | NotFoundException e) {
       throw new IllegalArgumentException("Cannot %s: %s".formatted(action, e.getMessage()), e);
     } catch (TablelogException | StorageException | CancellationException e) {
       throw e;

@@ -19,6 +19,10 @@ record OwnerMarker(SourceStorage storage, String root, Table table) {
             });
   }
 
+  String getLocation() {
+    return root + NAME;
+  }
+
   /** Throws if the marker names another table. */
   void checkAvailable() {
     storage.findContent(root + NAME).ifPresent(content -> checkOwner(new String(content, UTF_8)));

@@ -48,7 +48,8 @@ class AdoptionTest extends MigrationTestBase {
     assertThat(result.streamPositions()).containsEntry(WRITER_ID, 7L);
     source.assertSameRows(loadTable());
     assertThatThrownBy(() -> source.appendFile(1))
-        .isInstanceOfAny(UncheckedIOException.class, NoSuchTableException.class);
+        .isInstanceOfAny(
+            UncheckedIOException.class, NoSuchTableException.class, IllegalStateException.class);
     assertThat(adoptSource(source))
         .extracting(MigrationResult::duplicate, MigrationResult::version)
         .containsExactly(true, result.version());

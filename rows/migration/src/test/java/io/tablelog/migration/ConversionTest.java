@@ -265,7 +265,7 @@ class ConversionTest extends MigrationTestBase {
     assertThat(catalog.listTables()).isEmpty();
   }
 
-  private static Map<String, Object> mapColumn(String name, int fieldId, String physicalName) {
+  static Map<String, Object> mapColumn(String name, int fieldId, String physicalName) {
     return createColumn(
         name,
         "string",

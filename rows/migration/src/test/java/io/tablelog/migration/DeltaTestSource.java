@@ -83,6 +83,11 @@ final class DeltaTestSource extends TestSource {
     commitActions(List.of(Map.of("add", createFileAction(path, partitionValues, statistics))));
   }
 
+  /** Deletes the last commit, as the restore of a backup does. */
+  void undoCommit() throws IOException {
+    Files.delete(getCommitPath(version--));
+  }
+
   Path getCommitPath(long commitVersion) {
     return root.resolve("_delta_log/%020d.json".formatted(commitVersion));
   }
@@ -101,12 +106,17 @@ final class DeltaTestSource extends TestSource {
     return new MigrationOptions().setEnvironment(Map.of());
   }
 
-  /** Each addition precedes the removal of the same path. */
+  /**
+   * Each addition precedes the removal of the same path. The protocol allows only one action for a
+   * path and a vector, so an unchanged file gets none.
+   */
   @Override
   void commitChange(List<ModelFile> added, List<ModelFile> removed, String queryId, long epoch) {
     List<Map<String, Object>> actions = new ArrayList<>();
-    added.forEach(file -> actions.add(Map.of("add", describeFile(file))));
-    for (ModelFile file : removed) {
+    added.stream()
+        .filter(file -> !removed.contains(file))
+        .forEach(file -> actions.add(Map.of("add", describeFile(file))));
+    for (ModelFile file : removed.stream().filter(other -> !added.contains(other)).toList()) {
       Map<String, Object> remove = describeFile(file);
       if (version % 3 == 0) {
         remove.remove("partitionValues");
@@ -184,7 +194,7 @@ final class DeltaTestSource extends TestSource {
             statistics));
   }
 
-  private Map<String, Object> describeFile(ModelFile file) {
+  Map<String, Object> describeFile(ModelFile file) {
     Map<String, Object> action =
         createFileAction(
             file.path(),
@@ -232,7 +242,7 @@ final class DeltaTestSource extends TestSource {
     return vector;
   }
 
-  private void commitActions(List<Map<String, Object>> actions) {
+  void commitActions(List<Map<String, Object>> actions) {
     writeActions(getCommitPath(version + 1), actions);
     version++;
   }

@@ -41,7 +41,7 @@ import org.apache.iceberg.types.Types.NestedField;
 /** A table of Iceberg's JDBC catalog. Format 2 has position deletes, and format 3 has vectors. */
 final class IcebergTestSource extends TestSource {
   final Table table;
-  private final JdbcCatalog catalog = new JdbcCatalog(properties -> new LocalFileIo(), null, true);
+  final JdbcCatalog catalog = new JdbcCatalog(properties -> new LocalFileIo(), null, true);
   private final Map<String, String> catalogProperties;
   private final int formatVersion;
   private int changeCount;

@@ -5,10 +5,17 @@ import io.tablelog.client.Append;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Committed;
+import io.tablelog.client.MigrationStep;
+import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.MigrationSource;
+import io.tablelog.maintenance.MaintenanceWorker;
+import io.tablelog.maintenance.PurgeResult;
+import io.tablelog.maintenance.WorkerSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,6 +87,26 @@ abstract class MigrationTestBase {
 
   Table loadTable() {
     return catalog.loadTable(NAME);
+  }
+
+  PurgeResult purgeTable() throws InterruptedException {
+    try (MaintenanceWorker worker = new MaintenanceWorker(catalog, WorkerSettings.DEFAULT)) {
+      return worker.purgeTable(NAME, Predicates.alwaysTrue(), ERASURE);
+    }
+  }
+
+  /** Commits a step as release 0.2.0 did, which recorded nothing about its inspection. */
+  void commitEarlierStep(
+      MigrationSource.Phase phase, List<DataFile> added, List<DataFile> removed) {
+    Snapshot head = loadTable().getSnapshot();
+    MigrationSource last = MigrationStep.findSource(head).orElseThrow();
+    MigrationSource.Builder source = last.toBuilder().setPhase(phase);
+    last.getAllFields().keySet().stream()
+        .filter(field -> field.getNumber() >= MigrationSource.INCARNATION_FIELD_NUMBER)
+        .forEach(source::clearField);
+    try (MigrationStep step = MigrationStep.beginStep(catalog, head, head.getDefinition())) {
+      var unused = step.commitFiles(source.build(), added, removed);
+    }
   }
 
   Committed commitEmptyBatch(BatchId batch) {

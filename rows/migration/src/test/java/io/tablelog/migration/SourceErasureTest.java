@@ -5,10 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.schema.TableDefinition;
-import io.tablelog.maintenance.MaintenanceWorker;
 import io.tablelog.maintenance.PurgeResult;
-import io.tablelog.maintenance.WorkerSettings;
 import io.tablelog.migration.TestSource.ModelFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,12 +15,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A purge is incomplete while the source has objects that the table does not list. */
 class SourceErasureTest extends MigrationTestBase {
+  private static final Map<String, String> NAME_MAPPING =
+      Map.of("delta.columnMapping.mode", "name");
+
   @ParameterizedTest
   @ValueSource(strings = {"delta", "iceberg3"})
   void completesOnlyAfterTheNamedObjectsAreDeleted(String format) throws Exception {
@@ -40,7 +43,7 @@ class SourceErasureTest extends MigrationTestBase {
     List<Path> named = listSourceFiles();
     assertThat(named)
         .contains(removed, uncommitted)
-        .anyMatch(path -> path.toString().endsWith(".json"))
+        .matches(paths -> format.equals("delta") != paths.toString().contains(".json"))
         .noneMatch(path -> path.endsWith("_tablelog_owner"))
         .doesNotContain(live);
     for (Path path : named) {
@@ -66,10 +69,68 @@ class SourceErasureTest extends MigrationTestBase {
   }
 
   @Test
+  void emptiesCommitFilesSoThatASlowWriterStillConflicts() throws Exception {
+    DeltaTestSource source = (DeltaTestSource) createSource("delta");
+    source.appendFile(1);
+    Path commit = source.getCommitPath(source.getVersion());
+    migrateSource(source);
+    adoptSource(source);
+
+    assertThat(listSourceFiles()).isEmpty();
+    assertThat(commit).content().contains("minValues");
+    assertThat(purgeTable().complete()).isTrue();
+    assertThat(commit).isEmptyFile();
+    assertThat(source.getCommitPath(source.getVersion() + 1)).content().contains("tablelogAdopted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void erasesAColumnThatTheSourceDroppedEarlier(boolean isEarlierRelease) throws Exception {
+    DeltaTestSource source = (DeltaTestSource) createSource("delta");
+    source.setMetadata(List.of(ConversionTest.mapColumn("name", 1, "a")), List.of(), NAME_MAPPING);
+    source.appendQuery("SELECT 'kept' AS a, 'secret' AS b", Map.of(), "{}");
+    source.appendQuery("SELECT 'kept' AS a, NULL::TEXT AS _change_type", Map.of(), "{}");
+    migrateSource(source);
+    if (isEarlierRelease) {
+      commitEarlierStep(MigrationSource.Phase.ADOPTED, List.of(), List.of());
+    } else {
+      adoptSource(source);
+    }
+
+    assertThat(purgeTable().rewrittenFileCount()).isEqualTo(1);
+    assertThat(source.root.resolve("1.parquet")).doesNotExist();
+    assertThat(purgeTable().rewrittenFileCount()).isZero();
+    assertThat(TestSource.readRows(loadTable(), Predicates.alwaysTrue()))
+        .containsExactly(List.of("kept"), List.of("kept"));
+  }
+
+  @Test
+  void rewritesNoFileForAColumnThatTheSourceRestored() throws Exception {
+    DeltaTestSource source = (DeltaTestSource) createSource("delta");
+    var columns =
+        List.of(ConversionTest.mapColumn("name", 1, "a"), ConversionTest.mapColumn("city", 2, "b"));
+    source.setMetadata(columns, List.of(), NAME_MAPPING);
+    source.appendQuery("SELECT 'Ann' AS a, 'Rome' AS b", Map.of(), "{}");
+    migrateSource(source);
+    source.setMetadata(columns.subList(0, 1), List.of(), NAME_MAPPING);
+    migrateSource(source);
+    source.setMetadata(columns, List.of(), NAME_MAPPING);
+    adoptSource(source);
+
+    assertThat(purgeTable())
+        .extracting(PurgeResult::complete, PurgeResult::rewrittenFileCount)
+        .map(String::valueOf)
+        .containsExactly("true", "0");
+    assertThat(TestSource.readRows(loadTable(), Predicates.alwaysTrue()))
+        .containsExactly(List.of("Ann", "Rome"));
+  }
+
+  @Test
   void namesNoFileThatARestoreOrAnUndropCanAddAgain() throws IOException {
     TestSource source = createSource("delta");
     Path removed = source.appendFile(1).path();
     Path kept = source.appendFile(2).path();
+    source.writeFile(1, 1);
     migrateSource(source);
     adoptSource(source);
 
@@ -89,6 +150,7 @@ class SourceErasureTest extends MigrationTestBase {
     Path listed = source.appendFile(1).path();
     Path target = Files.move(listed, listed.resolveSibling("target.parquet"));
     Files.createSymbolicLink(listed, target);
+    source.writeFile(1, 1);
     migrateSource(source);
     adoptSource(source);
 
@@ -111,11 +173,5 @@ class SourceErasureTest extends MigrationTestBase {
     List<Path> paths = new ArrayList<>();
     catalog.visitUnlistedSourceFiles(NAME, location -> paths.add(Path.of(location)));
     return paths;
-  }
-
-  private PurgeResult purgeTable() throws InterruptedException {
-    try (MaintenanceWorker worker = new MaintenanceWorker(catalog, WorkerSettings.DEFAULT)) {
-      return worker.purgeTable(NAME, Predicates.alwaysTrue(), ERASURE);
-    }
   }
 }

@@ -1,5 +1,6 @@
 package io.tablelog.jobs.compaction;
 
+import io.tablelog.client.MigrationStep;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.core.cleanup.ColumnDrop;
@@ -11,21 +12,30 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.Field;
 import io.tablelog.parquet.format.ParquetField;
 import io.tablelog.parquet.format.ParquetFooter;
+import io.tablelog.parquet.format.StoredSchema;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.storage.ObjectStore;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Tells from a file's footer whether it stores a dropped column or struct member. The log cannot: a
  * writer may commit such a file after the drop, and a nested field has no statistics.
  *
  * @param drops oldest first
+ * @param droppedIds the fields of all drops, also of those that are not among {@code drops}
  */
 public record DroppedColumnSearch(
-    List<ColumnDrop> drops, ObjectStore tableStore, FileStores fileStores) {
+    List<ColumnDrop> drops,
+    Set<Integer> droppedIds,
+    ObjectStore tableStore,
+    FileStores fileStores) {
   private static final int LOG_CACHE_BYTE_COUNT = 8 << 20;
 
   /**
@@ -36,11 +46,27 @@ public record DroppedColumnSearch(
     LogReader log =
         new LogReader(table.getName(), table.getObjectStore(), new LogCache(LOG_CACHE_BYTE_COUNT));
     List<ColumnDrop> drops =
-        Transfers.awaitResult(
-            ColumnDrop.listDrops(
-                log, head.getLogSequence(), head.getDefinitionVersion(), head.getDefinition()));
+        new ArrayList<>(
+            Transfers.awaitResult(
+                ColumnDrop.listDrops(
+                    log,
+                    head.getLogSequence(),
+                    head.getDefinitionVersion(),
+                    head.getDefinition())));
+    MigrationStep.findSource(head)
+        .filter(source -> !source.getHasOnlyDeclaredFields())
+        .map(
+            source ->
+                ColumnDrop.readSourceDrop(
+                    log, head.getLogSequence(), source.getVersion(), head.getDefinition()))
+        .map(Transfers::awaitResult)
+        .ifPresent(drops::add);
     return new DroppedColumnSearch(
-        drops.stream().filter(drop -> drop.version() <= maxVersion).toList(),
+        drops.stream()
+            .filter(drop -> drop.version() <= maxVersion)
+            .sorted(Comparator.comparingLong(ColumnDrop::version))
+            .toList(),
+        drops.stream().flatMap(drop -> drop.fieldIds().stream()).collect(Collectors.toSet()),
         table.getObjectStore(),
         fileStores);
   }
@@ -64,11 +90,17 @@ public record DroppedColumnSearch(
                 drops.stream()
                     .filter(
                         drop ->
-                            storesDroppedField(
-                                footer.getRoot(),
-                                drop.previousDefinition().getSchema().getFields(),
-                                drop,
-                                file.hasFieldIds()))
+                            drop.fieldIds().isEmpty()
+                                ? new StoredSchema(
+                                        footer.getRoot(),
+                                        file.hasFieldIds(),
+                                        drop.previousDefinition())
+                                    .hasUndeclaredField(droppedIds)
+                                : storesDroppedField(
+                                    footer.getRoot(),
+                                    drop.previousDefinition().getSchema().getFields(),
+                                    drop,
+                                    file.hasFieldIds()))
                     .findFirst());
   }
 

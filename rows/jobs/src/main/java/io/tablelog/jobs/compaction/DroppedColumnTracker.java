@@ -46,7 +46,7 @@ final class DroppedColumnTracker {
   }
 
   boolean hasDropsOf(DroppedColumnSearch other) {
-    return search.drops().size() == other.drops().size();
+    return search.drops().equals(other.drops());
   }
 
   /**

@@ -1,12 +1,15 @@
 package io.tablelog.migration.delta;
 
+import static io.tablelog.parquet.store.Transfers.awaitResult;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Streams;
 import io.delta.kernel.internal.actions.Protocol;
 import io.delta.kernel.internal.tablefeatures.TableFeature;
 import io.tablelog.migration.source.SourceStorage;
 import io.tablelog.storage.ObjectInfo;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -36,18 +39,23 @@ record DeltaCommits(SourceStorage storage, String logDirectory) {
         .toList();
   }
 
+  String readEtag(long version) {
+    return storage.readEtag(getLocation(version));
+  }
+
   boolean isFence(long version) {
-    return storage
-        .findContent(getLocation(version))
-        .filter(content -> new String(content, UTF_8).startsWith(FENCE_PREFIX))
-        .isPresent();
+    var file = storage.resolveLocation(getLocation(version));
+    byte[] prefix = FENCE_PREFIX.getBytes(UTF_8);
+    return storage.findObject(getLocation(version)).isPresent()
+        && Arrays.equals(awaitResult(file.store().getRange(file.key(), 0, prefix.length)), prefix);
   }
 
   /**
    * Commits the fence after {@code version}, unless a later commit may have changed the definition.
    */
   boolean tryFence(long version, Protocol protocol) {
-    Set<TableFeature> features = protocol.getImplicitlyAndExplicitlySupportedFeatures();
+    // Kernel fails on a feature that it lacks, but only the legacy versions need expanding.
+    Set<TableFeature> implied = protocol.getImplicitlySupportedFeatures();
     Map<String, Object> action =
         Map.of(
             "minReaderVersion",
@@ -55,9 +63,13 @@ record DeltaCommits(SourceStorage storage, String logDirectory) {
             "minWriterVersion",
             7,
             "readerFeatures",
-            listNames(features.stream().filter(TableFeature::isReaderWriterFeature)),
+            listNames(
+                implied.stream().filter(TableFeature::isReaderWriterFeature),
+                protocol.getMinReaderVersion() == 2
+                    ? Set.of("columnMapping")
+                    : protocol.getReaderFeatures()),
             "writerFeatures",
-            listNames(features.stream()));
+            listNames(implied.stream(), protocol.getWriterFeatures()));
     String fence = FENCE_PREFIX + new ObjectMapper().valueToTree(Map.of("protocol", action)) + "\n";
     for (long next = version + 1; ; next++) {
       String commit = storage.createIfAbsent(getLocation(next), fence);
@@ -69,8 +81,10 @@ record DeltaCommits(SourceStorage storage, String logDirectory) {
     }
   }
 
-  private static List<String> listNames(Stream<TableFeature> features) {
-    return Stream.concat(features.map(TableFeature::featureName), Stream.of(FENCE_FEATURE))
+  private static List<String> listNames(Stream<TableFeature> implied, Set<String> declared) {
+    return Streams.concat(
+            implied.map(TableFeature::featureName), declared.stream(), Stream.of(FENCE_FEATURE))
+        .distinct()
         .sorted()
         .toList();
   }

@@ -74,12 +74,14 @@ final class DeltaFiles {
     return resolveUri(action.getString(action.getSchema().indexOf("path")));
   }
 
-  /** Returns the partition of a {@code remove} action, which need not have one. */
+  /** Returns the partition of a {@code remove} action, if it has the current partition columns. */
   Optional<Partition> findRemovedPartition(Row action) {
     int index = action.getSchema().indexOf("partitionValues");
     Map<String, String> texts =
         action.isNullAt(index) ? Map.of() : VectorUtils.toJavaMap(action.getMap(index));
-    return partitionColumns.stream().map(schema::getPhysicalName).allMatch(texts::containsKey)
+    return texts.size() == partitionColumns.size()
+            && partitionColumns.stream().map(schema::getPhysicalName).allMatch(texts::containsKey)
+            && (!texts.isEmpty() || !definition.getPartitioning().hasEvolved())
         ? Optional.of(parsePartition(texts))
         : Optional.empty();
   }

@@ -88,7 +88,10 @@ final class DeltaSchema {
     if (current != null) {
       for (Field field : schema.getFieldsById().values()) {
         Optional<Integer> currentId =
-            current.findImportedFieldId(schema.getParentId(field.id()), getPhysicalName(field));
+            current
+                .findImportedFieldId(schema.getParentId(field.id()), getPhysicalName(field))
+                .flatMap(current.getSchema()::findField)
+                .map(Field::id);
         checkArgument(
             currentId.equals(current.getSchema().findField(field.id()).map(Field::id)),
             "its column mapping has given '%s' another id since the last run; drop the table, and migrate again",

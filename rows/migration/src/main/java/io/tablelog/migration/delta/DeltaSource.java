@@ -36,11 +36,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
@@ -105,6 +107,7 @@ public final class DeltaSource implements SourceTable {
         .setTableId(snapshot.getMetadata().getId())
         .setSnapshotId(snapshot.getVersion())
         .setRevision(snapshot.getVersion())
+        .setCommitEtag(commits.readEtag(snapshot.getVersion()))
         .setOwnsFiles(true);
   }
 
@@ -140,17 +143,24 @@ public final class DeltaSource implements SourceTable {
             .filter(
                 version -> version > previous.getSnapshotId() && version <= snapshot.getVersion())
             .toList();
-    if (versions.size() != snapshot.getVersion() - previous.getSnapshotId()) {
+    // A log that was restored from a backup may have reused the previous version's number.
+    if (versions.size() != snapshot.getVersion() - previous.getSnapshotId()
+        || previous.getCommitEtag().isEmpty()
+        || !previous.getCommitEtag().equals(commits.readEtag(previous.getSnapshotId()))) {
       return Optional.empty();
     }
     Map<String, Row> added = new HashMap<>();
     Map<String, Optional<Partition>> removed = new HashMap<>();
+    Set<String> formerPaths = new HashSet<>();
     for (List<Row> actions :
         Transfers.runOnThreads(versions, THREAD_COUNT, this::readFileActions)) {
       // A commit that replaces a vector removes and adds one path, in either order.
       for (Row remove : selectActions(actions, "remove")) {
-        added.remove(files.resolvePath(remove));
-        removed.putIfAbsent(files.resolvePath(remove), files.findRemovedPartition(remove));
+        String path = files.resolvePath(remove);
+        if (added.remove(path) == null) {
+          formerPaths.add(path);
+        }
+        removed.putIfAbsent(path, files.findRemovedPartition(remove));
       }
       selectActions(actions, "add").forEach(add -> added.put(files.resolvePath(add), add));
     }
@@ -158,6 +168,7 @@ public final class DeltaSource implements SourceTable {
         new SourceChanges(
             Transfers.runOnThreads(List.copyOf(added.values()), THREAD_COUNT, files::convertFile),
             removed,
+            formerPaths,
             OptionalLong.empty()));
   }
 

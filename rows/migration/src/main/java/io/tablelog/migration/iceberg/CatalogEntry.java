@@ -5,21 +5,32 @@ import static com.google.common.base.Preconditions.checkState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.Catalog;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.exceptions.NotFoundException;
 
-/** A table of an Iceberg catalog. A rename fences it, because each commit names its table. */
-record CatalogEntry(String name, Map<String, String> properties, Map<String, String> environment) {
+/**
+ * A table of an Iceberg catalog. A rename fences it, because each commit names its table. A {@link
+ * FenceTable} then takes its name, because many writers create a table that is absent.
+ */
+public record CatalogEntry(
+    String name, Map<String, String> properties, Map<String, String> environment) {
   private static final String FENCE_SUFFIX = "_adopted_by_tablelog";
 
   /** Loads the table, under its fenced name if that has {@code expectedUuid}. */
@@ -37,28 +48,120 @@ record CatalogEntry(String name, Map<String, String> properties, Map<String, Str
                         new IllegalArgumentException("the Iceberg catalog has no table " + name)));
   }
 
-  void renameTable(String uuid) {
-    boolean isFenced =
+  /** Idempotent. Throws {@link UnsupportedOperationException} if the catalog refuses a step. */
+  void fenceTable(String uuid) {
+    runInCatalog(
+        catalog -> {
+          try {
+            if (findMetadata(catalog, getFencedName()).isEmpty()) {
+              checkState(
+                  hasTable(catalog, name, uuid),
+                  "Iceberg table %s was replaced during adopt",
+                  name);
+              renameSource(catalog);
+            }
+            checkState(
+                hasTable(catalog, getFencedName(), uuid),
+                "Cannot fence Iceberg table %s, because %s is another table",
+                name,
+                getFencedName());
+            occupyName(catalog);
+          } catch (ForbiddenException | UnsupportedOperationException e) {
+            throw new UnsupportedOperationException(
+                "its catalog does not let adopt create and rename tables: " + e.getMessage(), e);
+          }
+        });
+  }
+
+  /**
+   * Keeps the catalog from deleting the files of the adopted table {@code uuid}, and writers from
+   * creating another under its name. Idempotent. Returns a warning for each step that failed.
+   */
+  public List<String> protectAdoptedTable(String uuid) {
+    List<String> warnings = new ArrayList<>();
+    try {
+      runInCatalog(
+          catalog ->
+              Stream.of(getFencedName(), name)
+                  .filter(tableName -> hasTable(catalog, tableName, uuid))
+                  .map(tableName -> catalog.loadTable(TableIdentifier.parse(tableName)))
+                  .filter(
+                      table -> !"false".equals(table.properties().get(TableProperties.GC_ENABLED)))
+                  .forEach(
+                      table ->
+                          table
+                              .updateProperties()
+                              .set(TableProperties.GC_ENABLED, "false")
+                              .commit()));
+    } catch (RuntimeException e) {
+      warnings.add(
+          "Cannot set gc.enabled=false on Iceberg table %s, so dropping it may delete the adopted files; run adopt again: %s"
+              .formatted(getFencedName(), e.getMessage()));
+    }
+    try {
+      runInCatalog(
+          catalog -> {
+            if (!hasTable(catalog, name, uuid)) {
+              occupyName(catalog);
+            }
+          });
+    } catch (RuntimeException e) {
+      warnings.add(
+          "Writers may commit under the Iceberg name %s: %s".formatted(name, e.getMessage()));
+    }
+    return warnings;
+  }
+
+  /**
+   * Creates the fence table first, so that a refusal changes nothing and the name is free briefly.
+   */
+  private void renameSource(Catalog catalog) {
+    FenceTable.createTable(catalog, getSpareName());
+    try {
+      catalog.renameTable(TableIdentifier.parse(name), TableIdentifier.parse(getFencedName()));
+    } catch (ForbiddenException | UnsupportedOperationException e) {
+      catalog.dropTable(getSpareName(), /* purge= */ false);
+      throw e;
+    }
+  }
+
+  private void occupyName(Catalog catalog) {
+    if (findMetadata(catalog, name).isEmpty()) {
+      FenceTable.createTable(catalog, getSpareName());
+      try {
+        catalog.renameTable(getSpareName(), TableIdentifier.parse(name));
+      } catch (AlreadyExistsException | NoSuchTableException ignored) {
+        // Another run or a writer was faster, as the check shows.
+      }
+    }
+    checkState(
+        findMetadata(catalog, name).filter(FenceTable::isFenceTable).isPresent(),
+        "Another Iceberg table has taken the name %s since the fence, and its rows are not migrated. Stop its writers, rename it, and run adopt again; then insert its rows",
+        name);
+  }
+
+  private TableIdentifier getSpareName() {
+    return TableIdentifier.parse(name + "_tablelog_fence");
+  }
+
+  /** The metadata of an adopted table may have been deleted. */
+  private static boolean hasTable(Catalog catalog, String tableName, String uuid) {
+    try {
+      return findMetadata(catalog, tableName)
+          .filter(metadata -> uuid.equals(metadata.uuid()))
+          .isPresent();
+    } catch (NotFoundException deleted) {
+      return false;
+    }
+  }
+
+  private void runInCatalog(Consumer<Catalog> action) {
+    var unused =
         callCatalog(
             catalog -> {
-              if (findMetadata(catalog, getFencedName()).isEmpty()) {
-                try {
-                  catalog.renameTable(
-                      TableIdentifier.parse(name), TableIdentifier.parse(getFencedName()));
-                } catch (ForbiddenException | UnsupportedOperationException e) {
-                  throw new UnsupportedOperationException(
-                      "its catalog does not rename it: " + e.getMessage(), e);
-                }
-              }
-              return findMetadata(catalog, getFencedName())
-                  .filter(metadata -> uuid.equals(metadata.uuid()))
-                  .isPresent();
+              action.accept(catalog);
+              return true;
             });
-    checkState(
-        isFenced,
-        "Cannot fence Iceberg table %s, because %s is another table",
-        name,
-        getFencedName());
   }
 
   String getFencedName() {

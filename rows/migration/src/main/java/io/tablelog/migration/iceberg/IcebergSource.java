@@ -60,6 +60,7 @@ public final class IcebergSource implements SourceTable {
           catalogEntry.loadMetadata(
               Optional.ofNullable(context.previous()).map(MigrationSource::getTableId));
     }
+    checkArgument(!FenceTable.isFenceTable(metadata), "a Tablelog table has adopted it");
     checkArgument(
         metadata.encryptionKeys().isEmpty()
             && !metadata.properties().containsKey("encryption.key-id"),
@@ -143,7 +144,7 @@ public final class IcebergSource implements SourceTable {
       throw new UnsupportedOperationException(
           "a metadata file does not name its catalog; run migrate with --catalog and the table's name");
     }
-    catalogEntry.renameTable(metadata.uuid());
+    catalogEntry.fenceTable(metadata.uuid());
     return true;
   }
 
@@ -173,8 +174,8 @@ public final class IcebergSource implements SourceTable {
 
   @Override
   public String describeFenceRemoval() {
-    return "rename Iceberg table %s to %s"
-        .formatted(requireNonNull(catalogEntry).getFencedName(), location);
+    return "drop Iceberg table %s without its files, and rename %s to it"
+        .formatted(location, requireNonNull(catalogEntry).getFencedName());
   }
 
   private static OptionalLong parseVersion(String name) {

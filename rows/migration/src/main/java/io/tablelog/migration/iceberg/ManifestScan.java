@@ -114,7 +114,7 @@ record ManifestScan(
             addFile.accept(entry);
           }
         });
-    return Optional.of(new SourceChanges(live, removed, countFiles(current)));
+    return Optional.of(new SourceChanges(live, removed, Set.of(), countFiles(current)));
   }
 
   private List<ManifestFile> listManifests(@Nullable Snapshot snapshot) {

@@ -5,17 +5,20 @@ import static java.util.Objects.requireNonNull;
 import io.tablelog.migration.source.SeekableBytes;
 import io.tablelog.migration.source.SourceStorage;
 import io.tablelog.parquet.store.FileStores;
+import java.io.ByteArrayOutputStream;
 import java.util.Map;
+import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.io.PositionOutputStream;
 import org.apache.iceberg.io.SeekableInputStream;
 import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives Iceberg's library read access through Tablelog's stores. Public, because catalogs load it
- * by name.
+ * Gives Iceberg's library access through Tablelog's stores. Only a fence writes. Public, because
+ * catalogs load it by name.
  */
 public final class MetadataFileIo implements FileIO {
   /** Precedes the name of each environment variable in a catalog's properties. */
@@ -45,7 +48,7 @@ public final class MetadataFileIo implements FileIO {
 
   @Override
   public OutputFile newOutputFile(String location) {
-    throw new UnsupportedOperationException("A migration may not write " + location);
+    return new MetadataOutput(requireNonNull(storage), location);
   }
 
   @Override
@@ -97,8 +100,48 @@ public final class MetadataFileIo implements FileIO {
       };
     }
 
-    private IllegalArgumentException createNotFoundException() {
-      return new IllegalArgumentException("metadata file " + location + " does not exist");
+    /** Catalogs retry every other exception. */
+    private NotFoundException createNotFoundException() {
+      return new NotFoundException("metadata file %s does not exist", location);
+    }
+  }
+
+  /** A catalog gives each metadata file a new random name. */
+  private record MetadataOutput(SourceStorage storage, String location) implements OutputFile {
+    @Override
+    public PositionOutputStream create() {
+      ByteArrayOutputStream content = new ByteArrayOutputStream();
+      return new PositionOutputStream() {
+        @Override
+        public long getPos() {
+          return content.size();
+        }
+
+        @Override
+        public void write(int value) {
+          content.write(value);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) {
+          content.write(bytes, offset, length);
+        }
+
+        @Override
+        public void close() {
+          storage.putContent(location, content.toByteArray());
+        }
+      };
+    }
+
+    @Override
+    public PositionOutputStream createOrOverwrite() {
+      return create();
+    }
+
+    @Override
+    public InputFile toInputFile() {
+      return new MetadataInput(storage, location);
     }
   }
 }

@@ -41,6 +41,17 @@ public record SourceStorage(FileStores stores) {
     return awaitResult(file.store().headObject(file.key()));
   }
 
+  /** Returns a value that changes with the object's content, or "" if the object is absent. */
+  public String readEtag(String location) {
+    StoredFile file = resolveLocation(location);
+    return awaitResult(file.store().findEtag(file.key())).orElse("");
+  }
+
+  public void putContent(String location, byte[] content) {
+    StoredFile file = stores.resolveForWrite(SourceRoot.normalizeLocation(location));
+    awaitResult(file.store().putObject(file.key(), content));
+  }
+
   /** Reads a deletion vector, whose blob is the same in Delta and in Iceberg. */
   public RoaringBitmap readVector(String location, long offset, long byteCount) {
     StoredFile file = resolveLocation(location);
@@ -56,7 +67,7 @@ public record SourceStorage(FileStores stores) {
 
   /** Creates an object unless it exists, and returns the text that it has afterwards. */
   public String createIfAbsent(String location, String text) {
-    StoredFile file = resolveLocation(location);
+    StoredFile file = stores.resolveForWrite(SourceRoot.normalizeLocation(location));
     if (awaitResult(file.store().createIfAbsent(file.key(), text.getBytes(UTF_8)))
         == CreateResult.CREATED) {
       return text;

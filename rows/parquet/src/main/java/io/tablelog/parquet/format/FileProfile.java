@@ -7,6 +7,7 @@ import io.tablelog.core.schema.Value;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,7 +39,13 @@ public record FileProfile(Map<Defect, String> columnsByDefect) {
     /** The reader joins the lists of adjacent rows. Only earlier releases imported such files. */
     TWO_LEVEL_LIST("two-level lists"),
     /** The reader misses the column. Delta's column mapping writes such files. */
-    UNNUMBERED_ELEMENTS("a field id, but list or map elements without one");
+    UNNUMBERED_ELEMENTS("a field id, but list or map elements without one"),
+    /** The reader ignores the name mapping, and misses the column. */
+    UNNUMBERED_COLUMN("no field id, although other columns have one"),
+    /** The reader compares names exactly, and misses the column. */
+    UNMAPPED_SPELLING("another letter case than the table's name mapping"),
+    /** In format 3, the reader prefers the stored values to the table's lineage. */
+    FOREIGN_LINEAGE("the row lineage of another table");
 
     private final String description;
 
@@ -48,7 +55,7 @@ public record FileProfile(Map<Defect, String> columnsByDefect) {
 
     /** Returns whether a reader that skips no row group returns the right rows. */
     public boolean affectsOnlyFilters() {
-      return this != TWO_LEVEL_LIST && this != UNNUMBERED_ELEMENTS;
+      return this == MILLISECOND_TIMESTAMPS || this == NAN_OUTSIDE_BOUNDS || this == NEGATIVE_ZERO;
     }
   }
 
@@ -76,6 +83,17 @@ public record FileProfile(Map<Defect, String> columnsByDefect) {
   /** Finds only the defects that do not depend on values, without I/O. */
   public static FileProfile inspectFooter(ParquetFooter footer) {
     return findDefects(footer, null);
+  }
+
+  /** Returns a profile with the defects of both. */
+  public FileProfile withDefectsOf(FileProfile other) {
+    Map<Defect, String> columns = new HashMap<>(other.columnsByDefect);
+    columns.putAll(columnsByDefect);
+    return new FileProfile(columns);
+  }
+
+  public FileProfile withoutDefect(Defect defect) {
+    return new FileProfile(Maps.filterKeys(columnsByDefect, other -> other != defect));
   }
 
   public boolean isExact() {

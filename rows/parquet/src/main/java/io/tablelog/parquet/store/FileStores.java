@@ -43,6 +43,12 @@ public final class FileStores implements AutoCloseable {
     return new StoredFile(stores.getStore(location), ExternalStores.getKey(location));
   }
 
+  /** Like {@link #resolveLocation}, for a store that can change the object. */
+  public StoredFile resolveForWrite(String location) {
+    ExternalStores.WritableFile file = stores.resolveForWrite(location);
+    return new StoredFile(file.store(), file.key());
+  }
+
   /** Opens a directory or URI with the same S3 settings. The caller closes it. */
   public ObjectStore openDirectory(String location) {
     return ObjectStores.openStore(location, environment);

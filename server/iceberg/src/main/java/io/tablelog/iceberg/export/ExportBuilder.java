@@ -53,7 +53,7 @@ final class ExportBuilder {
     ExportResources resources = table.resources();
     this.encoder = new ManifestEncoder(layout, version, output);
     this.recentWriter =
-        new SegmentWriter(encoder, resources.vectors(), this::findRecentMisreadFile, Runnable::run);
+        new SegmentWriter(encoder, resources.vectors(), this::findMisreadFile, Runnable::run);
   }
 
   /**
@@ -195,12 +195,12 @@ final class ExportBuilder {
     return table
         .resources()
         .misreadFiles()
-        .searchFiles(files, table.getEngine().getStore(), layout.getDefinition(), header);
-  }
-
-  /** A load does not wait for the footers of appended files. The next publication reads those. */
-  private MisreadFile findRecentMisreadFile(List<DataFile> files) {
-    return findMisreadFile(files.stream().filter(file -> file.findUpload() == null).toList());
+        .searchFiles(
+            files,
+            table.getEngine().getStore(),
+            layout.getDefinition(),
+            header,
+            table.icebergFormat());
   }
 
   private Export finishExport(

@@ -24,7 +24,10 @@ import java.util.Optional;
 /** Keeps the base export in the store and publishes it in the log, for all servers. */
 final class SharedRegistry implements ExportRegistry {
   /** Grows with each change of the encoding that corrects a reader's result. */
-  private static final int REVISION = 2;
+  private static final int REVISION = 3;
+
+  /** Earlier revisions missed some misread files of other writers. */
+  private static final int MIN_FOREIGN_FILE_REVISION = 3;
 
   private record StoredExport(
       Export export, Map<String, Long> historyKeys, Map<String, Long> byteCounts, int revision) {}
@@ -105,7 +108,13 @@ final class SharedRegistry implements ExportRegistry {
   private Optional<StoredExport> findStoredExport(TableState head) {
     ExportReference reference = getReference(head);
     return reference.hasRoot()
-        ? exportsByRoot.asMap().computeIfAbsent(reference.getRoot(), root -> readRoot(reference))
+        ? exportsByRoot
+            .asMap()
+            .computeIfAbsent(reference.getRoot(), root -> readRoot(reference))
+            .filter(
+                stored ->
+                    stored.revision() >= MIN_FOREIGN_FILE_REVISION
+                        || !MisreadFileSearch.mayHaveForeignFiles(head.getHeader()))
         : Optional.empty();
   }
 

@@ -62,7 +62,12 @@ public final class StandaloneExport {
               table
                   .resources()
                   .misreadFiles()
-                  .searchFiles(page.files(), table.getEngine().getStore(), definition, header),
+                  .searchFiles(
+                      page.files(),
+                      table.getEngine().getStore(),
+                      definition,
+                      header,
+                      table.icebergFormat()),
               definition);
       if (file.getSeverity() != MisreadFile.Severity.NONE) {
         throw ReaderRules.createRefusal(file);

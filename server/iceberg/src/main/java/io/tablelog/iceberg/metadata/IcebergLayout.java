@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Metrics;
@@ -126,10 +127,40 @@ public final class IcebergLayout {
    */
   public boolean canReuseManifestsOf(IcebergLayout other) {
     return Collections.indexOfSubList(specs, other.specs) == 0
+        && !addsSpellingTo(other.definition)
         && schema.columns().stream()
             .filter(column -> column.type().isPrimitiveType())
             .filter(column -> column.fieldId() <= other.definition.getLastFieldId())
             .allMatch(column -> column.type().equals(other.schema.findType(column.fieldId())));
+  }
+
+  /** The files that store such a spelling are no longer misread. */
+  private boolean addsSpellingTo(TableDefinition other) {
+    return !definition.equals(other)
+        && other.getSchema().getFieldsById().keySet().stream()
+            .filter(fieldId -> schema.findField(fieldId) != null)
+            .anyMatch(
+                fieldId -> {
+                  List<String> known = other.getImportedSpellings(fieldId);
+                  return definition.getImportedSpellings(fieldId).stream()
+                      .anyMatch(
+                          name ->
+                              !known.contains(name)
+                                  && known.stream().anyMatch(name::equalsIgnoreCase));
+                });
+  }
+
+  /**
+   * Returns the properties that keep Spark from answering min and max of a timestamp from its
+   * bounds. Delta's are rounded, and a migration widens them.
+   */
+  Map<String, String> createInexactBoundProperties() {
+    return schema.columns().stream()
+        .filter(column -> column.type().typeId() == Type.TypeID.TIMESTAMP)
+        .collect(
+            Collectors.toMap(
+                column -> TableProperties.METRICS_MODE_COLUMN_CONF_PREFIX + column.name(),
+                column -> "counts"));
   }
 
   /** Returns the Iceberg table's properties. */
@@ -141,17 +172,24 @@ public final class IcebergLayout {
         NameMappingParser.toJson(new NameMapper(definition, schema).createMapping(hasImports)));
     // If the export is registered in another catalog, that one must not delete data files.
     properties.put(TableProperties.GC_ENABLED, "false");
-    // Spark's vectorized reader takes an imported file's milliseconds for microseconds, and fails
-    // on run-length encoded booleans.
-    if (hasImports
-        && TypeUtil.find(
+    if (hasImports) {
+      properties.putAll(createForeignFileProperties());
+    }
+    return properties;
+  }
+
+  /**
+   * Spark's vectorized reader takes a foreign file's milliseconds for microseconds, and fails on
+   * run-length encoded booleans.
+   */
+  Map<String, String> createForeignFileProperties() {
+    return TypeUtil.find(
                 schema,
                 type ->
                     type.typeId() == Type.TypeID.TIMESTAMP || type.typeId() == Type.TypeID.BOOLEAN)
-            != null) {
-      properties.put(TableProperties.PARQUET_VECTORIZATION_ENABLED, "false");
-    }
-    return properties;
+            == null
+        ? Map.of()
+        : Map.of(TableProperties.PARQUET_VECTORIZATION_ENABLED, "false");
   }
 
   /** Returns the absolute location of {@code file}. An imported file's path already is one. */

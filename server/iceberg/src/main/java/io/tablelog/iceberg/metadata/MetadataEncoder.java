@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tablelog.core.format.ExportSnapshot;
+import io.tablelog.core.format.MigrationSource;
+import io.tablelog.core.format.MisreadFile;
 import io.tablelog.core.format.TableHeader;
 import java.util.HashSet;
 import java.util.List;
@@ -96,6 +98,7 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
   }
 
   private LoadResponse writeTable(ObjectNode metadata, ExportFiles output) {
+    addReadProperties(metadata.withObjectProperty("properties"));
     addSnapshots(metadata);
     addSnapshotLog(metadata);
     addSpecs(layout, metadata);
@@ -110,6 +113,18 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
         '"' + key + '"',
         response.toString().getBytes(UTF_8),
         MisreadFiles.applyProperty(history.getCurrent().getMisreadFile(), layout.getDefinition()));
+  }
+
+  private void addReadProperties(ObjectNode properties) {
+    if (history.snapshots().stream()
+        .anyMatch(
+            snapshot -> snapshot.getMisreadFile().getSeverity() != MisreadFile.Severity.NONE)) {
+      layout.createForeignFileProperties().forEach(properties::put);
+    }
+    if (header.getSourcesList().stream()
+        .anyMatch(source -> source.getFormat() == MigrationSource.Format.DELTA)) {
+      layout.createInexactBoundProperties().forEach(properties::put);
+    }
   }
 
   /** Clients take a table with another UUID for a replacement, so this derivation is fixed. */

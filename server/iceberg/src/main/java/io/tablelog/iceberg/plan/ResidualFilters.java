@@ -3,6 +3,7 @@ package io.tablelog.iceberg.plan;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.parquet.format.ExactFileNames;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
@@ -37,7 +38,7 @@ record ResidualFilters(String nativeFilter, String importedFilter) {
   }
 
   String getFilter(DataFile file) {
-    return file.findUpload() == null ? importedFilter : nativeFilter;
+    return ExactFileNames.isExact(file) ? nativeFilter : importedFilter;
   }
 
   private static boolean hasZero(JsonNode predicate) {

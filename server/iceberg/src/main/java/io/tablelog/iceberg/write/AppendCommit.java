@@ -38,8 +38,9 @@ import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +73,10 @@ final class AppendCommit {
       Scheduler scheduler) {}
 
   /** The objects of a request that no earlier request has appended. */
-  private record NewObjects(List<StagedObject> manifests, List<StagedObject> dataFiles) {}
+  private record NewObjects(
+      List<StagedObject> manifests,
+      List<StagedObject> dataFiles,
+      Map<StagedObject, Set<Integer>> partitionColumnIds) {}
 
   private final Context context;
   private final TableEngine engine;
@@ -194,7 +198,12 @@ final class AppendCommit {
         Transfers.runOnThreads(
             objects.dataFiles(),
             FILE_CONCURRENCY,
-            file -> copier.copyFile(file.key(), upload, context.scheduler().createUniqueId()));
+            file ->
+                copier.copyFile(
+                    file.key(),
+                    objects.partitionColumnIds().getOrDefault(file, Set.of()),
+                    upload,
+                    context.scheduler().createUniqueId()));
     // If the lease is closed, the commit is refused too.
     var unused = Transfers.awaitResult(renewal);
     CommitResponse response =
@@ -276,12 +285,12 @@ final class AppendCommit {
   private NewObjects listNewObjects() {
     StagingArea staging = getStagingArea();
     List<StagedObject> manifests = selectNewObjects(staging.listManifests(manifestList));
-    Set<StagedObject> dataFiles = new LinkedHashSet<>();
+    Map<StagedObject, Set<Integer>> dataFiles = new LinkedHashMap<>();
     for (StagedObject manifest : manifests) {
-      dataFiles.addAll(staging.listDataFiles(manifest));
+      dataFiles.putAll(staging.listDataFiles(manifest));
       StagingArea.checkFileCount(dataFiles.size());
     }
-    return new NewObjects(manifests, selectNewObjects(List.copyOf(dataFiles)));
+    return new NewObjects(manifests, selectNewObjects(List.copyOf(dataFiles.keySet())), dataFiles);
   }
 
   /** Looks up each object before any check, so an appended one need not exist or have a lease. */

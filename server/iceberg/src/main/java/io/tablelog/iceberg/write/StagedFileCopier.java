@@ -15,6 +15,7 @@ import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.batch.ScalarVector;
+import io.tablelog.parquet.copy.FileCopier;
 import io.tablelog.parquet.format.ExactFileNames;
 import io.tablelog.parquet.format.FileProfile;
 import io.tablelog.parquet.format.FileRanges;
@@ -27,6 +28,7 @@ import io.tablelog.parquet.store.DamagedObjectException;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
+import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.storage.ObjectNotFoundException;
 import io.tablelog.storage.ObjectStore;
 import java.nio.file.Path;
@@ -37,27 +39,43 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Checks staged files and copies them into an upload. It trusts nothing that a manifest states. */
+/**
+ * Checks staged files and copies them into an upload. It rewrites a file that a reader would
+ * misread, and trusts nothing that a manifest states.
+ */
 record StagedFileCopier(
     TableDefinition definition, ObjectStore store, FileStores stores, Path temporaryDirectory) {
-  /** Blocks, and throws {@link IllegalArgumentException} if the table cannot have the file. */
-  DataFile copyFile(String stagedKey, Upload upload, String uniqueId) {
+  private static final long REWRITE_MEMORY_BYTE_COUNT = 16 << 20;
+
+  /**
+   * Blocks, and throws {@link IllegalArgumentException} if the table cannot have the file.
+   *
+   * @param partitionColumnIds the columns for which the file's manifest entry has a partition value
+   */
+  DataFile copyFile(
+      String stagedKey, Set<Integer> partitionColumnIds, Upload upload, String uniqueId) {
     Path local = temporaryDirectory.resolve(uniqueId + ".parquet");
     try {
       Transfers.awaitResult(store.downloadFile(stagedKey, local));
       ParquetFooter footer = ParquetFooter.readFile(local);
       checkChildren(footer, footer.getRoot(), Schema.ROOT_ID, definition.getSchema().getFields());
+      checkPartitionColumns(footer, partitionColumnIds);
       boolean isExact = FileProfile.checkForeignFile(footer, FileRanges.ofFile(local)).isExact();
       Partition partition =
           computePartition(footer.describeFile(definition).setPath(local.toString()).build());
-      String key =
-          isExact
-              ? ExactFileNames.derivePath(upload.createDataKey(uniqueId))
-              : upload.createDataKey(uniqueId);
+      DataFile.Builder file =
+          footer
+              .describeFile(definition.withPartitionSpec(partition.getSpec()))
+              .setPartition(partition);
+      if (!isExact && footer.getRowCount() > 0) {
+        return rewriteFile(file.setPath(local.toString()).build(), upload.createDataKey(uniqueId));
+      }
+      String key = ExactFileNames.derivePath(upload.createDataKey(uniqueId));
       Transfers.awaitResult(store.uploadFile(key, local));
-      return footer.describeFile(definition).setPath(key).setPartition(partition).build();
+      return file.setPath(key).build();
     } catch (ObjectNotFoundException missing) {
       throw new MissingObjectException(stagedKey, store.getLocation(stagedKey));
     } catch (IllegalArgumentException | DamagedObjectException failure) {
@@ -65,6 +83,34 @@ record StagedFileCopier(
           "Cannot append " + store.getLocation(stagedKey) + ": " + failure.getMessage(), failure);
     } finally {
       ScratchDirectory.deleteDirectory(local);
+    }
+  }
+
+  private DataFile rewriteFile(DataFile file, String key) {
+    WriterOptions options =
+        WriterOptions.DEFAULT
+            .withTemporaryDirectory(temporaryDirectory)
+            .withTargetByteCount(Long.MAX_VALUE)
+            .withMemoryByteCount(REWRITE_MEMORY_BYTE_COUNT);
+    return new FileCopier(new TableReader(definition, store, stores), store, () -> key, options)
+        .copyLiveRows(List.of(file), List.of(), 1)
+        .outputs()
+        .get(0);
+  }
+
+  /**
+   * Iceberg's readers would take such a column from the manifest, which the table does not keep.
+   */
+  private void checkPartitionColumns(ParquetFooter footer, Set<Integer> partitionColumnIds) {
+    for (Field column : definition.getSchema().getFields()) {
+      checkArgument(
+          !partitionColumnIds.contains(column.id())
+              || footer
+                  .getRoot()
+                  .findChild(column, definition, /* hasFieldIds= */ true)
+                  .isPresent(),
+          "partition column '%s' has a value only in the manifest; store it in the file",
+          column.name());
     }
   }
 
@@ -80,6 +126,14 @@ record StagedFileCopier(
           stored.getName());
       Field field = definition.getSchema().findField(id).orElse(null);
       if (field == null) {
+        // Iceberg's writers store a name in the form that Avro allows.
+        checkArgument(
+            fields.stream()
+                .flatMap(
+                    live -> Stream.of(live.name(), AvroSchemaUtil.makeCompatibleName(live.name())))
+                .noneMatch(stored.getName()::equalsIgnoreCase),
+            "column '%s' has been replaced since the file was written; load the table again, and write new files",
+            stored.getName());
         continue;
       }
       Type type = ParquetTypes.convertField(stored).type();

@@ -2,6 +2,7 @@ package io.tablelog.iceberg.write;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.state.StagedObject;
 import io.tablelog.core.state.TableState;
@@ -14,12 +15,18 @@ import io.tablelog.storage.StorageException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.util.JsonUtil;
 
 /**
  * The staged objects of {@code principal} as of {@code head}. Nothing outside its leases is read.
@@ -34,6 +41,9 @@ record StagingArea(ObjectStore store, TableState head, String principal) {
   private static final int FIRST_READ_BYTE_COUNT = 128 << 10;
 
   private static final int STATUS_DELETED = 2;
+
+  /** A manifest, or a manifest list, which has no {@code partitionFields}. */
+  private record AvroFile(List<GenericRecord> records, JsonNode partitionFields) {}
 
   /** Returns the object at {@code location}, in the table whose root is {@code store}. */
   static StagedObject parseLocation(ObjectStore store, String location) {
@@ -67,7 +77,7 @@ record StagingArea(ObjectStore store, TableState head, String principal) {
 
   /** Returns the manifests that a snapshot adds to the write-only view. */
   List<StagedObject> listManifests(StagedObject manifestList) {
-    List<GenericRecord> manifests = readRecords(manifestList);
+    List<GenericRecord> manifests = readFile(manifestList).records();
     String viewManifest = store.getLocation(WriteOnlyView.MANIFEST_KEY);
     checkArgument(
         manifests.removeIf(manifest -> getText(manifest, "manifest_path").equals(viewManifest)),
@@ -82,15 +92,34 @@ record StagingArea(ObjectStore store, TableState head, String principal) {
         .toList();
   }
 
-  List<StagedObject> listDataFiles(StagedObject manifest) {
-    List<StagedObject> files = new ArrayList<>();
-    for (GenericRecord entry : readRecords(manifest)) {
+  /**
+   * Returns each data file, with the ids of the columns for which its entry has a partition value.
+   */
+  Map<StagedObject, Set<Integer>> listDataFiles(StagedObject manifest) {
+    Map<StagedObject, Set<Integer>> files = new LinkedHashMap<>();
+    AvroFile content = readFile(manifest);
+    for (GenericRecord entry : content.records()) {
       checkArgument(
           !getField(entry, "status").equals(STATUS_DELETED),
           "This catalog accepts only appends, but a manifest entry has the status DELETED");
-      files.add(parseLocation(store, getText(getField(entry, "data_file"), "file_path")));
+      Object file = getField(entry, "data_file");
+      files.put(
+          parseLocation(store, getText(file, "file_path")),
+          listPartitionColumnIds(file, content.partitionFields()));
     }
     return files;
+  }
+
+  private static Set<Integer> listPartitionColumnIds(Object file, JsonNode partitionFields) {
+    Set<Integer> columnIds = new HashSet<>();
+    if (getField(file, "partition") instanceof GenericRecord partition) {
+      for (var field : partition.getSchema().getFields()) {
+        if (partition.get(field.pos()) != null) {
+          columnIds.add(partitionFields.path(field.pos()).path("source-id").asInt());
+        }
+      }
+    }
+    return columnIds;
   }
 
   static void checkFileCount(int fileCount) {
@@ -98,12 +127,16 @@ record StagingArea(ObjectStore store, TableState head, String principal) {
         fileCount <= MAX_FILE_COUNT, "An append may have at most %s files", MAX_FILE_COUNT);
   }
 
-  private List<GenericRecord> readRecords(StagedObject object) {
+  private AvroFile readFile(StagedObject object) {
+    JsonNode partitionFields;
     byte[] bytes = readBytes(object);
     List<GenericRecord> records = new ArrayList<>();
     try (var stream =
         new DataFileStream<GenericRecord>(
             new ByteArrayInputStream(bytes), new GenericDatumReader<>())) {
+      partitionFields =
+          JsonUtil.mapper()
+              .readTree(Objects.requireNonNullElse(stream.getMetaString("partition-spec"), "[]"));
       while (records.size() <= MAX_FILE_COUNT + 1 && stream.hasNext()) {
         records.add(stream.next());
       }
@@ -113,7 +146,7 @@ record StagingArea(ObjectStore store, TableState head, String principal) {
     }
     // A manifest list also has the view's manifest.
     checkFileCount(records.size() - 1);
-    return records;
+    return new AvroFile(records, partitionFields);
   }
 
   private byte[] readBytes(StagedObject object) {

@@ -1,0 +1,194 @@
+package io.tablelog.migration;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.tablelog.parquet.store.Transfers.awaitResult;
+
+import io.tablelog.core.file.ColumnStatistics;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Partition;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.PartitionField;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.Value;
+import io.tablelog.migration.source.SourceStorage;
+import io.tablelog.parquet.batch.RowBatch;
+import io.tablelog.parquet.batch.ScalarVector;
+import io.tablelog.parquet.format.Bounds;
+import io.tablelog.parquet.format.ParquetField;
+import io.tablelog.parquet.format.ParquetFooter;
+import io.tablelog.parquet.read.DataFileReader;
+import io.tablelog.parquet.read.TableReader;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Compares the statistics and the partition that a source declares with the values of one file. It
+ * reads a column only if the footer does not confirm the declaration. Blocks.
+ *
+ * @param lacksNan whether an inspection has shown that no bounds in the footer ignore a NaN
+ */
+record ValueChecks(
+    SourceStorage storage,
+    TableDefinition definition,
+    DataFile file,
+    ParquetFooter footer,
+    boolean lacksNan) {
+  /** Throws {@link IllegalArgumentException} if a row lies outside the file's partition. */
+  void checkPartition() {
+    List<PartitionField> fields = file.getPartition().getSpec().fields();
+    for (int index = 0; index < fields.size(); index++) {
+      PartitionField field = fields.get(index);
+      Field column = definition.getSchema().getField(field.sourceId());
+      Value expected = file.getPartition().getValue(index);
+      if ((field.isIdentity() && findStoredColumn(column).isEmpty())
+          || provesPartition(readFooterStatistics(column), field, expected)) {
+        continue;
+      }
+      visitValues(
+          column,
+          value ->
+              checkArgument(
+                  Objects.equals(value == null ? null : applyTransform(field, value), expected),
+                  "column '%s' has a value outside the file's partition %s; rewrite the file in the source",
+                  column.name(),
+                  field.formatTerm(definition.getSchema())));
+    }
+  }
+
+  /** Returns whether the declared statistics hold for all stored rows. */
+  boolean hasValidStatistics() {
+    return file.getStatistics().stream()
+        .allMatch(declared -> isValid(declared, findActualStatistics(declared)));
+  }
+
+  /** Returns the file with the actual statistics of the columns that have declared ones. */
+  DataFile correctStatistics() {
+    DataFile.Builder builder =
+        DataFile.builder()
+            .setPath(file.getPhysicalPath())
+            .setPartition(file.getPartition())
+            .setByteCount(file.getByteCount())
+            .setRowCount(file.getPhysicalRowCount())
+            .setHasFieldIds(file.hasFieldIds());
+    for (ColumnStatistics declared : file.getStatistics()) {
+      definition
+          .getSchema()
+          .findField(declared.fieldId())
+          .ifPresent(
+              column ->
+                  builder.addStatistics(
+                      Bounds.truncateBounds(findActualStatistics(declared), column.type())));
+    }
+    return builder.build();
+  }
+
+  /** No reader uses the statistics of a dropped column, or of one that the partition has. */
+  private ColumnStatistics findActualStatistics(ColumnStatistics declared) {
+    Field column = definition.getSchema().findField(declared.fieldId()).orElse(null);
+    if (column == null || file.getPartition().indexOf(column.id()) >= 0) {
+      return declared;
+    }
+    ColumnStatistics stored = readFooterStatistics(column);
+    return isValid(declared, stored) ? stored : scanColumn(column);
+  }
+
+  private boolean isValid(ColumnStatistics declared, ColumnStatistics actual) {
+    long rowCount = file.getPhysicalRowCount();
+    boolean lacksValues = actual.nullCount() + Math.max(0, actual.nanCount()) == rowCount;
+    return declared.equals(actual)
+        || ((declared.nullCount() < 0 || declared.nullCount() == actual.nullCount())
+            && (declared.nanCount() < 0 || declared.nanCount() == actual.nanCount())
+            && ((lacksValues && actual.nullCount() >= 0)
+                || ((declared.lowerBound() == null
+                        || isOrdered(declared.lowerBound(), actual.lowerBound()))
+                    && (declared.upperBound() == null
+                        || isOrdered(actual.upperBound(), declared.upperBound())))));
+  }
+
+  private static boolean isOrdered(@Nullable Value lower, @Nullable Value upper) {
+    return lower != null && upper != null && lower.compareTo(upper) <= 0;
+  }
+
+  private boolean provesPartition(
+      ColumnStatistics stored, PartitionField field, @Nullable Value expected) {
+    if (expected == null) {
+      return stored.nullCount() == file.getPhysicalRowCount();
+    }
+    Value lower = stored.lowerBound();
+    Value upper = stored.upperBound();
+    return stored.nullCount() == 0
+        && lower != null
+        && upper != null
+        && (!field.transform().isBucket() || lower.equals(upper))
+        && expected.equals(applyTransform(field, lower))
+        && expected.equals(applyTransform(field, upper));
+  }
+
+  private static Value applyTransform(PartitionField field, Value value) {
+    return field.isIdentity() ? value : field.applyTransform(value);
+  }
+
+  private Optional<ParquetField> findStoredColumn(Field column) {
+    return footer.getRoot().findChild(column, definition, file.hasFieldIds());
+  }
+
+  private ColumnStatistics readFooterStatistics(Field column) {
+    ColumnStatistics stored =
+        findStoredColumn(column)
+            .map(field -> footer.computeStatistics(field, column.id()))
+            .orElse(new ColumnStatistics(column.id(), file.getPhysicalRowCount(), 0, null, null));
+    return lacksNan && stored.nanCount() < 0 && stored.lowerBound() != null
+        ? new ColumnStatistics(
+            column.id(), stored.nullCount(), 0, stored.lowerBound(), stored.upperBound())
+        : stored;
+  }
+
+  private ColumnStatistics scanColumn(Field column) {
+    var summary =
+        new Consumer<@Nullable Value>() {
+          long nullCount;
+          long nanCount;
+          @Nullable Value lower;
+          @Nullable Value upper;
+
+          @Override
+          public void accept(@Nullable Value value) {
+            if (value == null) {
+              nullCount++;
+            } else if (column.type().isFloatingPoint() && value.equals(Value.NAN)) {
+              nanCount++;
+            } else {
+              lower = isOrdered(lower, value) ? lower : value;
+              upper = isOrdered(value, upper) ? upper : value;
+            }
+          }
+        };
+    visitValues(column, summary);
+    return new ColumnStatistics(
+        column.id(), summary.nullCount, summary.nanCount, summary.lower, summary.upper);
+  }
+
+  /** Visits the stored values, also of deleted rows and of a partition column. */
+  private void visitValues(Field column, Consumer<@Nullable Value> visitor) {
+    DataFileReader reader =
+        awaitResult(
+            new TableReader(
+                    definition,
+                    storage.resolveLocation(file.getPhysicalPath()).store(),
+                    storage.stores())
+                .openFile(
+                    file.toBuilder().setPartition(Partition.EMPTY).build(),
+                    List.of(column),
+                    RoaringBitmap.bitmapOfRange(0, file.getPhysicalRowCount())));
+    for (RowBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
+      ScalarVector values = (ScalarVector) batch.getColumn(0);
+      for (int index = 0; index < batch.getRowCount(); index++) {
+        visitor.accept(values.isNull(index) ? null : values.getValue(index));
+      }
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.tablelog.migration.iceberg;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.Map;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.catalog.Catalog;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.types.Types;
+
+/** An Iceberg table on which every read and write fails, and which holds a fenced source's name. */
+final class FenceTable {
+  /** No file system has this scheme, which clients name in their errors. */
+  private static final String LOCATION = "adopted-by-tablelog://fence/";
+
+  private FenceTable() {}
+
+  static boolean isFenceTable(TableMetadata metadata) {
+    return LOCATION.equals(metadata.properties().get(TableProperties.WRITE_DATA_LOCATION));
+  }
+
+  /**
+   * Idempotent. No data file can be written to the table's location, which a replacement keeps. A
+   * scan, and a commit of files that were written earlier, fail on its manifest list.
+   */
+  static void createTable(Catalog catalog, TableIdentifier name) {
+    Table table =
+        catalog.tableExists(name)
+            ? catalog.loadTable(name)
+            : catalog.createTable(
+                name,
+                new Schema(
+                    Types.NestedField.required(1, "adopted_by_tablelog", Types.BooleanType.get())),
+                PartitionSpec.unpartitioned(),
+                Map.of(
+                    TableProperties.FORMAT_VERSION, "2",
+                    TableProperties.WRITE_DATA_LOCATION, LOCATION,
+                    TableProperties.GC_ENABLED, "false"));
+    TableOperations operations = ((HasTableOperations) table).operations();
+    TableMetadata metadata = operations.current();
+    checkState(
+        isFenceTable(metadata), "Cannot create the fence, because Iceberg table %s exists", name);
+    if (metadata.currentSnapshot() == null) {
+      Snapshot snapshot =
+          SnapshotParser.fromJson(
+              """
+              {"snapshot-id": 1, "sequence-number": 1, "timestamp-ms": %s, "schema-id": %s,
+               "summary": {"operation": "append"}, "manifest-list": "%smanifests.avro"}"""
+                  .formatted(metadata.lastUpdatedMillis(), metadata.currentSchemaId(), LOCATION));
+      operations.commit(
+          metadata,
+          TableMetadata.buildFrom(metadata)
+              .setBranchSnapshot(snapshot, SnapshotRef.MAIN_BRANCH)
+              .build());
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package io.tablelog.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.tablelog.core.format.MigrationSource;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the source's writers and owners can still do during and after an adoption. */
+class SourceFenceTest extends MigrationTestBase {
+  private static final TableIdentifier SOURCE_NAME = TableIdentifier.parse("analytics.events");
+  private static final TableIdentifier FENCED_NAME =
+      TableIdentifier.parse("analytics.events_adopted_by_tablelog");
+
+  @Test
+  void keepsWritersFromCreatingOrChangingATableOfTheSourcesName() throws IOException {
+    IcebergTestSource source = (IcebergTestSource) createSource("iceberg2");
+    source.appendFile(1);
+    migrateSource(source);
+
+    assertThat(adoptSource(source).warnings()).isEmpty();
+
+    assertThatThrownBy(() -> source.catalog.createTable(SOURCE_NAME, source.table.schema()))
+        .isInstanceOf(AlreadyExistsException.class);
+    var fence = source.catalog.loadTable(SOURCE_NAME);
+    var file =
+        DataFiles.builder(fence.spec())
+            .withPath("late.parquet")
+            .withFileSizeInBytes(1)
+            .withRecordCount(1)
+            .build();
+    assertThatThrownBy(() -> fence.newFastAppend().appendFile(file).commit())
+        .hasMessageContaining("adopted-by-tablelog");
+    assertThatThrownBy(() -> fence.newScan().planFiles())
+        .hasMessageContaining("adopted-by-tablelog");
+    assertThat(fence.locationProvider().newDataLocation("new.parquet"))
+        .startsWith("adopted-by-tablelog:");
+    assertThatThrownBy(
+            () ->
+                Migration.migrateTable(
+                    catalog, "second", source.getLocation(), source.createOptions()))
+        .hasMessageContaining("has adopted it");
+  }
+
+  @Test
+  void namesATableThatTookTheNameAfterTheRename() throws IOException {
+    IcebergTestSource source = (IcebergTestSource) createSource("iceberg2");
+    migrateSource(source);
+    var schema = source.table.schema();
+    source.catalog.renameTable(SOURCE_NAME, FENCED_NAME);
+    source.catalog.createTable(SOURCE_NAME, schema);
+
+    assertThatThrownBy(() -> adoptSource(source))
+        .hasMessageContaining("has taken the name analytics.events");
+
+    source.catalog.renameTable(SOURCE_NAME, TableIdentifier.parse("analytics.late"));
+    assertThat(adoptSource(source).duplicate()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAdoptedFilesWhenTheSourceIsPurged(boolean isEarlierRelease) throws IOException {
+    IcebergTestSource source = (IcebergTestSource) createSource("iceberg2");
+    source.appendFile(1);
+    migrateSource(source);
+    if (isEarlierRelease) {
+      source.catalog.renameTable(SOURCE_NAME, FENCED_NAME);
+      commitEarlierStep(MigrationSource.Phase.ADOPTED, List.of(), List.of());
+    }
+    adoptSource(source);
+
+    assertThat(source.catalog.loadTable(FENCED_NAME).properties())
+        .containsEntry("gc.enabled", "false");
+    assertThat(source.catalog.dropTable(FENCED_NAME, /* purge= */ true)).isTrue();
+    assertThat(source.catalog.tableExists(SOURCE_NAME)).isTrue();
+    source.assertSameRows(loadTable());
+  }
+
+  @Test
+  void keepsAnUnknownWriterFeatureInTheFence() throws IOException {
+    DeltaTestSource source = (DeltaTestSource) createSource("delta");
+    source.commitActions(
+        List.of(
+            Map.of(
+                "protocol",
+                Map.of(
+                    "minReaderVersion",
+                    2,
+                    "minWriterVersion",
+                    7,
+                    "writerFeatures",
+                    List.of("columnMapping", "liquid")))));
+    migrateSource(source);
+    adoptSource(source);
+
+    assertThat(source.getCommitPath(source.getVersion() + 1))
+        .content()
+        .contains(
+            "[\"columnMapping\",\"liquid\",\"tablelogAdopted\"]",
+            "[\"columnMapping\",\"tablelogAdopted\"]");
+  }
+
+  @Test
+  void followsAndAdoptsWhileBatchIdsAreRequired() throws IOException {
+    TestSource source = createSource("delta");
+    migrateSource(
+        source, source.createOptions().setTableProperties(Map.of("require-batch-id", "true")));
+    source.appendFile(1);
+    migrateSource(source);
+    adoptSource(source);
+
+    source.assertSameRows(loadTable());
+    assertThatThrownBy(() -> deletePartition(1)).hasMessageContaining("require-batch-id");
+  }
+
+  @Test
+  void stagesLocalChangesUnderTheSourcesRoot() throws IOException {
+    TestSource source = createSource("delta");
+    Path file = source.appendFile(1).path();
+    migrateSource(source);
+    adoptSource(source);
+    Path staging = source.root.resolve(".tablelog-staging");
+    MoreFiles.deleteRecursively(staging, RecursiveDeleteOption.ALLOW_INSECURE);
+    deletePartition(1);
+    loadTable().runCleanup(ERASURE);
+
+    assertThat(file).doesNotExist();
+    assertThat(staging).isDirectory();
+  }
+
+  @Test
+  void refusesToFollowASourceThatAnotherTableHasAdopted() throws IOException {
+    TestSource source = createSource("delta");
+    migrateSource(source);
+    Migration.migrateTable(catalog, "second", source.getLocation(), source.createOptions());
+    adoptSource(source);
+
+    assertThatThrownBy(
+            () ->
+                Migration.migrateTable(
+                    catalog, "second", source.getLocation(), source.createOptions()))
+        .hasMessageContaining("_tablelog_owner");
+  }
+
+  @Test
+  void repeatsACatchUpThatAScheduledRunOvertook() throws IOException {
+    TestSource source = createSource("delta");
+    migrateSource(source);
+    source.appendFile(1);
+    // The source's files are reported after the run has read the table's head.
+    MigrationOptions options =
+        interceptPhase(source, "Reading the source", () -> migrateSource(source));
+
+    Migration.adoptTable(catalog, NAME, options);
+
+    source.assertSameRows(loadTable());
+  }
+}

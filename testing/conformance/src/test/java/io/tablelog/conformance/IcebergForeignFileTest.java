@@ -1,0 +1,261 @@
+package io.tablelog.conformance;
+
+import static io.tablelog.conformance.Rows.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tablelog.client.Append;
+import io.tablelog.client.MigrationStep;
+import io.tablelog.client.Table;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.format.MigrationSource;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.migration.Migration;
+import io.tablelog.migration.MigrationOptions;
+import io.tablelog.parquet.format.ParquetFooter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.MetricsConfig;
+import org.apache.iceberg.MetricsModes;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.expressions.Expressions;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Iceberg's Java reader on files that a migration or an Iceberg client has added. */
+@Tag("slow")
+class IcebergForeignFileTest extends IcebergAppendFixture {
+  private static final String MILLISECONDS = "optional int64 seen (TIMESTAMP(MILLIS,true)) = 3;";
+  private static final Instant TIME = Instant.parse("2026-06-01T00:00:00Z");
+
+  @TempDir Path source;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filtersAppendedMilliseconds(boolean isEarlierRelease) throws IOException {
+    table.alterTable(SchemaChange.addColumn("seen", PrimitiveType.TIMESTAMP));
+    view.refresh();
+    beginAppend(writeFile(1, "a")).commit();
+    assertThat(openReader("/iceberg").readRows(table)).hasSize(1);
+    Path path =
+        new ForeignFile("required int32 id = 1; " + MILLISECONDS)
+            .addRow(row -> row.append("id", 2).append("seen", TIME.toEpochMilli()))
+            .writeFile(source);
+    if (isEarlierRelease) {
+      try (Append append = table.beginAppend()) {
+        String key = append.getFileAllocator().allocatePath();
+        table.getObjectStore().uploadFile(key, path).join();
+        append.addFile(
+            ParquetFooter.readFile(path)
+                .describeFile(table.getDefinition())
+                .setPath(key)
+                .addPartitionValue(2, null)
+                .build());
+        append.commitWithoutBatchId();
+      }
+    } else {
+      beginAppend(stageFile(path, null)).commit();
+    }
+
+    IcebergReader reader = openReader("/iceberg");
+    assertThat(reader.readRows(table, Expressions.equal("seen", TIME.toEpochMilli() * 1000)))
+        .containsExactly(createRow(2, null, TIME));
+    assertThat(
+            reader.loadTable(table).properties().containsKey("read.parquet.vectorization.enabled"))
+        .isEqualTo(isEarlierRelease);
+  }
+
+  @Test
+  void refusesAPartitionValueThatOnlyTheManifestHas() throws IOException {
+    Path path = new ForeignFile("required int32 id = 1;", 1).writeFile(source);
+
+    assertThatThrownBy(beginAppend(stageFile(path, "eu"))::commit)
+        .hasMessageContaining("'tag' has a value only in the manifest");
+    beginAppend(stageFile(path, null)).commit();
+    assertThat(readIds()).containsExactly(1);
+  }
+
+  @Test
+  void refusesAReplacedColumnButNotADroppedOne() throws IOException {
+    table.alterTable(SchemaChange.addColumn("amount", PrimitiveType.INT));
+    Path path =
+        new ForeignFile("required int32 id = 1; optional int32 amount = 3;")
+            .addRow(row -> row.append("id", 1).append("amount", 5))
+            .writeFile(source);
+    table.alterTable(SchemaChange.dropColumn("amount"));
+    beginAppend(stageFile(path, null)).commit();
+    table.alterTable(SchemaChange.addColumn("amount", PrimitiveType.STRING));
+
+    assertThatThrownBy(beginAppend(stageFile(path, null))::commit)
+        .hasMessageContaining("'amount' has been replaced");
+    assertThat(readIds()).containsExactly(1);
+  }
+
+  @Test
+  void keepsTheStatisticsOfAColumnThatHasJoinedThePartitioning() throws IOException {
+    Path path = new ForeignFile("required int32 id = 1;", 1, 2).writeFile(source);
+    table.alterTable(SchemaChange.setPartitioning("id"));
+
+    beginAppend(stageFile(path, null)).commit();
+
+    assertThat(table.getSnapshot().scanFiles(Predicates.equal("id", 3))).isEmpty();
+  }
+
+  @Test
+  void mapsEveryNameOfAMigratedFile() throws IOException {
+    Table migrated =
+        migrateFile(
+            "userid",
+            "long",
+            new ForeignFile("optional int64 userId; optional binary _change_type (STRING);")
+                .addRow(row -> row.append("userId", 7L)));
+
+    IcebergReader reader = openReader("/iceberg");
+    assertThat(reader.readRows(migrated)).containsExactly(createRow(7L));
+    assertThat(reader.loadTable(migrated).properties().get("schema.name-mapping.default"))
+        .contains("_change_type");
+  }
+
+  @Test
+  void refusesASpellingThatAnEarlierReleaseDidNotMap() throws IOException {
+    Table migrated =
+        createEarlierMigration(
+            "userid bigint", new ForeignFile("optional int64 userId;", 7L), false);
+
+    assertThatThrownBy(() -> openReader("/iceberg").loadTable(migrated))
+        .hasMessageContaining("'userId' has another letter case");
+  }
+
+  @Test
+  void refusesTheLineageOfASourceOnlyInFormat3() throws IOException {
+    Table migrated =
+        createEarlierMigration(
+            "id bigint",
+            new ForeignFile("optional int64 id = 1; optional int64 _row_id = 2147483540;")
+                .addRow(row -> row.append("id", 1L).append("_row_id", 9L)),
+            true);
+
+    assertThat(openReader("/iceberg").readRows(migrated)).containsExactly(createRow(1L));
+    assertThatThrownBy(() -> openReader("/iceberg-v3").loadTable(migrated))
+        .hasMessageContaining("row lineage of another table");
+    engine.createCompactor(migrated, CompactionOptions.DEFAULT.withRewriteAll(true)).runPass();
+    assertThat(openReader("/iceberg-v3").readRows(migrated)).containsExactly(createRow(1L));
+  }
+
+  @Test
+  void refusesTwoLevelListsBeyondTheSample() throws IOException {
+    Table imported = catalog.createTable("lists", TableDefinition.parseText("numbers list<int>"));
+    Path standard =
+        new ForeignFile(
+                "optional group numbers (LIST) { repeated group list { optional int32 element; } }")
+            .addRow(row -> {})
+            .writeFile(source.resolve("a"));
+    Path legacy =
+        new ForeignFile("optional group numbers (LIST) { repeated int32 array; }")
+            .addRow(row -> {})
+            .writeFile(source.resolve("b"));
+    imported.importFiles(
+        source.toString(),
+        List.of(
+            describeFile(imported.getDefinition(), standard, false),
+            describeFile(imported.getDefinition(), legacy, false)));
+    try (Append append = imported.beginAppend()) {
+      // This size leaves nearly no file in the sample.
+      append.addFile(
+          io.tablelog.core.file.DataFile.builder()
+              .setPath(append.getFileAllocator().allocatePath())
+              .setByteCount(1L << 62)
+              .setRowCount(1)
+              .build());
+      append.commitWithoutBatchId();
+    }
+
+    assertThatThrownBy(() -> openReader("/iceberg").loadTable(imported))
+        .hasMessageContaining("two-level lists");
+  }
+
+  @Test
+  void declaresTheTimestampBoundsOfADeltaSourceInexact() throws IOException {
+    Table migrated =
+        migrateFile(
+            "seen",
+            "timestamp",
+            new ForeignFile("optional int64 seen (TIMESTAMP(MICROS,true));", 250L));
+
+    assertThat(
+            MetricsConfig.forTable(openReader("/iceberg").loadTable(migrated)).columnMode("seen"))
+        .isEqualTo(MetricsModes.Counts.get());
+  }
+
+  private IcebergReader openReader(String path) {
+    return new IcebergReader(openCatalog(server, path, Map.of()));
+  }
+
+  private DataFile stageFile(Path path, String tag) throws IOException {
+    Path staged = Path.of(view.locationProvider().newDataLocation(UUID.randomUUID() + ".parquet"));
+    Files.createDirectories(staged.getParent());
+    PartitionData partition = new PartitionData(view.spec().partitionType());
+    partition.set(0, tag);
+    return DataFiles.builder(view.spec())
+        .withPath(Files.copy(path, staged).toString())
+        .withPartition(partition)
+        .withFileSizeInBytes(Files.size(path))
+        .withRecordCount(1)
+        .build();
+  }
+
+  private Table migrateFile(String column, String type, ForeignFile file) throws IOException {
+    String schema =
+        "{\"type\":\"struct\",\"fields\":[{\"name\":\"%s\",\"type\":\"%s\",\"nullable\":true,\"metadata\":{}}]}"
+            .formatted(column, type);
+    Files.writeString(
+        Files.createDirectory(source.resolve("_delta_log")).resolve("%020d.json".formatted(0)),
+        """
+        {"protocol":{"minReaderVersion":1,"minWriterVersion":2}}
+        {"metaData":{"id":"1","format":{"provider":"parquet","options":{}},"schemaString":"%s","partitionColumns":[],"configuration":{}}}
+        {"add":{"path":"0.parquet","partitionValues":{},"size":%d,"modificationTime":0,"dataChange":true}}
+        """
+            .formatted(schema.replace("\"", "\\\""), Files.size(file.writeFile(source))));
+    var unused =
+        Migration.migrateTable(catalog, "migrated", source.toString(), new MigrationOptions());
+    return catalog.loadTable("migrated");
+  }
+
+  /** Commits what release 0.2.0 did for a source with {@code file}. */
+  private Table createEarlierMigration(String schema, ForeignFile file, boolean hasFieldIds)
+      throws IOException {
+    TableDefinition definition = TableDefinition.parseText(schema);
+    try (MigrationStep step = MigrationStep.beginCreation(catalog, "migrated", definition)) {
+      var unused =
+          step.commitFiles(
+              MigrationSource.newBuilder()
+                  .setRoot(source.toString())
+                  .setPhase(MigrationSource.Phase.ADOPTED)
+                  .build(),
+              List.of(describeFile(definition, file.writeFile(source), hasFieldIds)),
+              List.of());
+    }
+    return catalog.loadTable("migrated");
+  }
+
+  private static io.tablelog.core.file.DataFile describeFile(
+      TableDefinition definition, Path path, boolean hasFieldIds) {
+    return ParquetFooter.readFile(path)
+        .describeFile(definition, hasFieldIds)
+        .setPath(path.toString())
+        .build();
+  }
+}
