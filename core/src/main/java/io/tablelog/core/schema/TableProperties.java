@@ -2,6 +2,7 @@ package io.tablelog.core.schema;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
@@ -60,6 +61,19 @@ public final class TableProperties {
   private static final long DEFAULT_TARGET_BYTE_COUNT = 128L << 20;
   private static final int DEFAULT_STATISTICS_COLUMN_COUNT = 32;
   private static final List<String> COLUMN_LIST_KEYS = List.of(SORT_BY, STATISTICS_COLUMNS);
+  private static final List<String> INTERPRETED_KEYS =
+      List.of(
+          RETENTION,
+          ERASURE_DEADLINE,
+          DELETION_VECTORS,
+          SORT_BY,
+          TARGET_FILE_SIZE,
+          MAINTENANCE,
+          REQUIRE_BATCH_ID,
+          ICEBERG_SERVER_PLANNING,
+          COMBINE_APPENDS,
+          STATISTICS_COLUMNS,
+          STATISTICS_COLUMN_COUNT);
   private static final Splitter NAME_SPLITTER = Splitter.on(',').trimResults().omitEmptyStrings();
 
   private TableProperties() {}
@@ -162,6 +176,13 @@ public final class TableProperties {
 
   /** Rejects a value that is being set. Stored definitions are not checked, so they always load. */
   static void validateProperty(String key, String value, Schema schema) {
+    for (String knownKey : INTERPRETED_KEYS) {
+      checkArgument(
+          key.equals(knownKey) || !Ascii.equalsIgnoreCase(key.strip().replace('_', '-'), knownKey),
+          "The table property '%s' would have no effect; write %s",
+          key,
+          knownKey);
+    }
     if (key.equals(RETENTION) || key.equals(ERASURE_DEADLINE)) {
       var unused = parseDuration(key, value);
     } else if (key.equals(TARGET_FILE_SIZE)) {
@@ -214,7 +235,8 @@ public final class TableProperties {
     return definition.getPropertiesList().stream()
         .filter(property -> property.getKey().equals(key))
         .findFirst()
-        .map(property -> parseDuration(key, property.getValue()));
+        // Earlier releases stored the unit M, and read it as minutes.
+        .map(property -> parseDuration(key, Ascii.toLowerCase(property.getValue())));
   }
 
   private static Duration parseDuration(String key, String value) {

@@ -1,5 +1,7 @@
 package io.tablelog.core.unit;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
@@ -35,6 +37,10 @@ public final class Units {
 
   /** Parses an integer with the unit ms, s, m, h or d. Zero needs no unit. */
   public static Duration parseDuration(String text) {
+    checkArgument(
+        !text.endsWith("M"),
+        "'%s' is ambiguous, because M may mean months; write minutes as m, or days as d",
+        text);
     return text.equals("0")
         ? Duration.ZERO
         : Duration.ofMillis(

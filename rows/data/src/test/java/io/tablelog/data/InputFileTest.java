@@ -61,6 +61,10 @@ class InputFileTest extends WarehouseTest {
         Arguments.of("excel.CSV", "\ufeff" + semicolons.replace("\n", "\r\n") + ";;;\r\n", "UTF-8"),
         Arguments.of("unicode.txt", "\ufeff" + semicolons.replace(';', '\t'), "UTF-16LE"),
         Arguments.of("spaces.csv", CSV.replace(",", ", ").replace("a, b", "a,b"), "UTF-8"),
+        Arguments.of(
+            "aligned.csv",
+            "id ; tag ; price ; seen\n1  ; a,b  ; 1.5 ; 2024-05-01 09:15:00.25064\n2 ; \"\" ; ;\n3 ;   ; -2 ; 2024-05-01 08:00\n",
+            "UTF-8"),
         Arguments.of("blank.csv", CSV.replace("\n", "\n\n"), "UTF-8"),
         Arguments.of("leading.csv", "\n\n" + CSV, "UTF-8"),
         Arguments.of("leading-crlf.csv", ("\ufeff\n" + CSV).replace("\n", "\r\n"), "UTF-8"),
@@ -485,5 +489,37 @@ class InputFileTest extends WarehouseTest {
             "SELECT CASE WHEN i = 400000 THEN 1e12::BIGINT ELSE i END AS id FROM range(1, 500000) r(i)");
     assertThatThrownBy(() -> appendFile(table, path))
         .hasMessageContaining("row 400000, column 'id'");
+  }
+
+  @Test
+  void refusesAnExponentOnlyInADecimalWithoutFraction() throws IOException {
+    Table table = createTable("id decimal(20, 0), rate decimal(9, 6)");
+
+    assertThatThrownBy(() -> appendFile(table, writeFile("a.csv", "id,rate\n1.23457E+11,1\n")))
+        .hasMessageContaining("may have lost digits");
+    appendFile(table, writeFile("b.csv", "id,rate\n123456789012,1E-05\n"));
+
+    assertThat(readTable()).containsExactly("123456789012|0.000010");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id IN (SELECT * FROM '%s')", "id NOT IN (FROM '%s')"})
+  void refusesASubqueryFileWhoseFirstLineMayBeData(String condition) throws IOException {
+    Table table = createTable("id bigint");
+    appendRows(table, createRow(1L), createRow(2L), createRow(3L), createRow(4L));
+    Path ids = writeFile("ids.csv", "1\n2\n");
+
+    assertThatThrownBy(
+            () -> engine.deleteRows(table, condition.formatted(ids)).commitWithoutBatchId())
+        .hasMessageContaining("may be data");
+
+    engine
+        .deleteRows(table, "id IN (FROM '%s')".formatted(writeFile("a.csv", "ID\n1\n")))
+        .commitWithoutBatchId();
+    engine
+        .deleteRows(
+            table, "id IN (SELECT person FROM '%s')".formatted(writeFile("b.csv", "person\n2\n")))
+        .commitWithoutBatchId();
+    assertThat(readTable()).containsExactly("3", "4");
   }
 }

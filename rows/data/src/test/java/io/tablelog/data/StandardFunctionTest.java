@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.Table;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.SchemaChange;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +39,15 @@ class StandardFunctionTest extends WarehouseTest {
         "mod(d, id) > 100",
         "id = 1e-400",
         "d < 1e400",
+        "d * (id + 9007199254740993) > 0",
+        "(id + 9007199254740993) / d > 0",
+        "now() - seen > INTERVAL 1 YEAR",
+        "now() - seen BETWEEN INTERVAL 0 DAY AND INTERVAL '900 months'",
+        "[now() - seen] > [-INTERVAL 1 MONTH]",
+        "now() - seen > CASE WHEN id = 0 THEN INTERVAL 1 DAY ELSE 2 * INTERVAL 1 MONTH END",
+        "now() - seen > {a: [INTERVAL 1 MONTH]}.a[1]",
+        "seen < now() - greatest(INTERVAL 1 YEAR, INTERVAL 362 DAY)",
+        "seen < now() - INTERVAL 1 MONTH * 1.5",
         "s IN 'abc'",
         "s NOT IN lower('AB')",
         "seen = '2025-01-31 18:30:00.0001'::TIMESTAMP(3)"
@@ -54,6 +67,16 @@ class StandardFunctionTest extends WarehouseTest {
         "power(d, 3) = 64",
         "d % 3 = 1",
         "d > 0e-400",
+        "d * (id + 9007199254740991) > 0",
+        "CAST(d AS FLOAT) / 4 * (id + 16777216) = 16777217",
+        "CAST(d AS FLOAT) - 4 + (id + 1234566.89) = CAST(1234567.89 AS DOUBLE)",
+        "CAST(d AS FLOAT) * 0.1 = +0.4",
+        "trim(s || '\u00a0') <> s AND id = 1",
+        "to_timestamp(id + 253402300798.999999) = TIMESTAMPTZ '9999-12-31 23:59:59.999999'",
+        "seen - TIMESTAMP '2025-01-30 18:30:00' >= INTERVAL '24 hours'",
+        "INTERVAL (id + 11) MONTH = INTERVAL 1 YEAR",
+        "seen + if(id = 0, INTERVAL 1 DAY, 2 * INTERVAL '1 month 1 day') > DATE '2025-03-01'",
+        "date_trunc('minute', seen) = '2025-01-31 18:30:00'",
         "contains(s, 'b')",
         "seen >= DATE '2025-02-01' AT TIME ZONE 'Asia/Kolkata'"
       })
@@ -61,5 +84,20 @@ class StandardFunctionTest extends WarehouseTest {
     engine.deleteRows(table, condition).commitWithoutBatchId();
 
     assertThat(queryRows("SELECT id FROM t")).containsExactly(List.of(0));
+  }
+
+  @Test
+  void truncatesADateAsItsMidnight() {
+    table.alterTable(SchemaChange.addColumn("day", PrimitiveType.DATE));
+    engine
+        .updateRows(table, Map.of("day", "DATE '2025-01-30' + id"), "true")
+        .commitWithoutBatchId();
+    String comparison = "date_trunc('hour', day) %s TIMESTAMP '2025-01-31 00:00:00'";
+
+    assertThat(queryRows("SELECT id FROM t WHERE " + comparison.formatted("=")))
+        .containsExactly(List.of(1));
+    engine.deleteRows(table, comparison.formatted("<>")).commitWithoutBatchId();
+
+    assertThat(queryRows("SELECT id FROM t")).containsExactly(List.of(1));
   }
 }

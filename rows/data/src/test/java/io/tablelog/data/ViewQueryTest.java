@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.View;
+import io.tablelog.core.schema.TableDefinition;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,5 +43,34 @@ class ViewQueryTest extends WarehouseTest {
   void refusesToTakeAMissingColumnOfAViewFromTheQuery() {
     assertThatThrownBy(() -> queryRows("SELECT id FROM (SELECT 5 AS dropped), outdated"))
         .hasMessageContaining("\"dropped\" not found");
+  }
+
+  @Test
+  void refusesTimeTravelClauseOnAView() {
+    assertThatThrownBy(() -> queryRows("SELECT id FROM plain AT (VERSION => 1)"))
+        .hasMessageContaining("AT clause");
+  }
+
+  @Test
+  void resolvesColumnsThatNameTheirNamespace() {
+    for (String namespace : List.of("sales", "archive")) {
+      catalog.createNamespace(namespace);
+      appendRows(
+          catalog.createTable(
+              namespace + ".orders", TableDefinition.parseText("id bigint, origin string")),
+          createRow(1L, namespace));
+    }
+
+    assertThat(
+            queryRows(
+                "SELECT sales.orders.origin, archive.orders.origin FROM sales.orders JOIN archive.orders ON sales.orders.id = archive.orders.id WHERE sales.orders.origin = 'sales'"))
+        .containsExactly(List.of("sales", "archive"));
+    assertThat(queryRows("SELECT orders.origin FROM sales.orders WHERE sales.orders.id = 1"))
+        .containsExactly(List.of("sales"));
+    assertThatThrownBy(
+            () ->
+                queryRows(
+                    "SELECT (SELECT orders.origin FROM sales.orders WHERE sales.orders.id = 1) FROM archive.orders"))
+        .hasMessageContaining("use aliases");
   }
 }

@@ -85,6 +85,7 @@ public final class Database implements AutoCloseable {
     TextFunction.registerFunction(rootConnection);
     DecimalDivision.registerFunction(rootConnection);
     ValueKeywords.shadowFunctions(rootConnection);
+    DateTruncation.shadowFunctions(rootConnection);
     return configureConnection(rootConnection.duplicate());
   }
 

@@ -1,5 +1,7 @@
 package io.tablelog.data.input;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import com.google.common.collect.AbstractIterator;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
@@ -16,10 +18,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * Splits text into CSV records, by RFC 4180 with any line endings.
  *
- * @param padded whether a space follows each delimiter, and so is not part of a value
  * @param enclosesFields whether quotes enclose fields, or else are ordinary characters
  */
-record CsvDialect(String delimiter, boolean padded, boolean enclosesFields) {
+record CsvDialect(String delimiter, Padding padding, boolean enclosesFields) {
+  /** The spaces beside a delimiter that are not part of an unquoted value. */
+  enum Padding {
+    NONE,
+    ONE_SPACE_AFTER,
+    ALL_SPACES;
+
+    private static final CharMatcher SPACE = CharMatcher.is(' ');
+
+    String trimField(String field, int index) {
+      return switch (this) {
+        case NONE -> field;
+        case ONE_SPACE_AFTER -> index > 0 && field.startsWith(" ") ? field.substring(1) : field;
+        case ALL_SPACES -> SPACE.trimFrom(field);
+      };
+    }
+  }
+
   /** The parser requires a quote character. No field of valid text starts with a low surrogate. */
   private static final char UNUSED_QUOTE = Character.MIN_LOW_SURROGATE;
 
@@ -36,12 +54,12 @@ record CsvDialect(String delimiter, boolean padded, boolean enclosesFields) {
    * file.
    */
   Iterator<CsvRecord> readRecords(Reader text, long precedingLineCount) {
-    RecordHandler handler = new RecordHandler(padded, precedingLineCount);
+    RecordHandler handler = new RecordHandler(padding, precedingLineCount);
     Iterator<CsvRecord> records =
         CsvReader.builder()
             .fieldSeparator(delimiter)
             .quoteCharacter(enclosesFields ? '"' : UNUSED_QUOTE)
-            .trimWhitespacesAroundQuotes(padded && enclosesFields)
+            .trimWhitespacesAroundQuotes(padding != Padding.NONE && enclosesFields)
             .skipEmptyLines(false)
             .allowUnclosedQuote(false)
             .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
@@ -69,14 +87,14 @@ record CsvDialect(String delimiter, boolean padded, boolean enclosesFields) {
   }
 
   private static final class RecordHandler extends AbstractBaseCsvCallbackHandler<CsvRecord> {
-    private final boolean padded;
+    private final Padding padding;
     private final long precedingLineCount;
     private List<@Nullable String> fields = new ArrayList<>();
     private BitSet quotedIndexes = new BitSet();
     private int recordLength;
 
-    RecordHandler(boolean padded, long precedingLineCount) {
-      this.padded = padded;
+    RecordHandler(Padding padding, long precedingLineCount) {
+      this.padding = padding;
       this.precedingLineCount = precedingLineCount;
     }
 
@@ -98,11 +116,8 @@ record CsvDialect(String delimiter, boolean padded, boolean enclosesFields) {
       if (recordLength > TextFiles.MAX_RECORD_LENGTH) {
         throw new CsvParseException("recordLength=" + recordLength + " exceeds the limit");
       }
-      int padding = padded && !quoted && index > 0 && length > 0 && buffer[offset] == ' ' ? 1 : 0;
-      fields.add(
-          length == padding && !quoted
-              ? null
-              : new String(buffer, offset + padding, length - padding));
+      String field = new String(buffer, offset, length);
+      fields.add(quoted ? field : Strings.emptyToNull(padding.trimField(field, index)));
     }
 
     @Override

@@ -6,6 +6,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.tablelog.data.input.CsvDialect.CsvRecord;
+import io.tablelog.data.input.CsvDialect.Padding;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
@@ -49,12 +50,12 @@ record CsvHeader(CsvDialect dialect, List<String> names, boolean hasQuotes, long
     boolean enclosesFields = !options.quoting().equals("none");
     List<CsvHeader> candidates = new ArrayList<>();
     for (String delimiter : listDelimiters(options)) {
-      parseLine(line, lineNumber, new CsvDialect(delimiter, false, enclosesFields))
+      parseLine(line, lineNumber, new CsvDialect(delimiter, Padding.NONE, enclosesFields))
           .ifPresent(candidates::add);
-      if (line.contains(delimiter + " ")
-          && !line.replace(delimiter + " ", "").contains(delimiter)) {
+      Padding padding = detectPadding(line, delimiter);
+      if (padding != Padding.NONE) {
         // The first of equally good candidates wins.
-        parseLine(line, lineNumber, new CsvDialect(delimiter, true, enclosesFields))
+        parseLine(line, lineNumber, new CsvDialect(delimiter, padding, enclosesFields))
             .ifPresent(header -> candidates.add(0, header));
       }
     }
@@ -65,6 +66,19 @@ record CsvHeader(CsvDialect dialect, List<String> names, boolean hasQuotes, long
     return Collections.max(
         candidates,
         Comparator.comparingLong(header -> header.names.stream().filter(isColumn).count()));
+  }
+
+  /** Spaces before each delimiter may also align the columns, so their number varies. */
+  private static Padding detectPadding(String line, String delimiter) {
+    if (!line.contains(delimiter)) {
+      return Padding.NONE;
+    }
+    if (!line.replace(" " + delimiter, "").contains(delimiter)) {
+      return Padding.ALL_SPACES;
+    }
+    return line.replace(delimiter + " ", "").contains(delimiter)
+        ? Padding.NONE
+        : Padding.ONE_SPACE_AFTER;
   }
 
   private static List<String> listDelimiters(InputOptions options) {

@@ -45,7 +45,11 @@ enum NumberSyntax {
     checkArgument(text.length() <= MAX_LENGTH, "it has over %s characters", MAX_LENGTH);
     try {
       if (type instanceof DecimalType decimal) {
-        return parseDecimal(decimal, normalizeNumber(text, this == UNKNOWN));
+        BigDecimal value = parseDecimal(decimal, normalizeNumber(text, this == UNKNOWN));
+        if (decimal.scale() == 0) {
+          checkIntegerDigits(text);
+        }
+        return value;
       }
       if (type.isFloatingPoint()) {
         double value = parseFloatingPoint(type, text);
@@ -94,9 +98,13 @@ enum NumberSyntax {
     }
     String number = normalizeNumber(text, this == UNKNOWN || this == ASSUMED_POINT);
     BigDecimal value = parseDecimal(WIDEST_INTEGER, number);
+    checkIntegerDigits(number);
+    return value.longValueExact();
+  }
+
+  private void checkIntegerDigits(String number) {
     checkArgument(
         this == JSON || !hasExponent(number), "an integer with an exponent may have lost digits");
-    return value.longValueExact();
   }
 
   private static BigDecimal parseDecimal(DecimalType type, String number) {

@@ -36,7 +36,7 @@ public record Assignments(Map<Field, String> expressions, Set<Field> columns) {
           checkArgument(
               !assignments.containsKey(field), "Column '%s' is assigned twice", field.name());
           try {
-            JsonNode tree = SqlParser.parseCondition(session, text);
+            JsonNode tree = SqlParser.parseCondition(session, schema, text);
             Condition.checkDependsOnlyOnRow(session, tree, false);
             columns.addAll(new ColumnUsage(tree).findUsedColumns(schema));
             // The newline ends a trailing comment.

@@ -57,7 +57,7 @@ public record CatalogReferences(
     Set<String> subqueryNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     List<ObjectNode> references = new ArrayList<>();
     collectNodes(tree, Set.of(), subqueryNames, references);
-    boolean isEdited = false;
+    boolean isEdited = QualifiedColumns.replaceQualifiers(tree, references);
     for (ObjectNode reference : references) {
       JsonNode path = reference.at("/qualified_name/path");
       String simpleName = reference.path("table_name").asText();
@@ -90,6 +90,10 @@ public record CatalogReferences(
         reference.remove(List.of("schema_name", "catalog_name"));
         reference.put("table_name", name).putObject("qualified_name").putArray("path").add(name);
       } else {
+        checkArgument(
+            !reference.hasNonNull("at_clause"),
+            "View %s has an AT clause, which is not supported; select the version or the time of the whole query",
+            simpleName);
         checkArgument(
             viewCount.incrementAndGet() <= MAX_VIEW_COUNT,
             "View %s refers to itself, or the query has more than %s references to views",

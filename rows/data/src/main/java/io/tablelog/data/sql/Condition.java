@@ -32,7 +32,7 @@ public record Condition(String sql, Predicate superset, Predicate subset, List<F
    */
   public static Condition parseText(
       Session session, Schema schema, String text, SqlDialect dialect) {
-    JsonNode tree = SqlParser.parseCondition(session, text);
+    JsonNode tree = SqlParser.parseCondition(session, schema, text);
     List<Field> columns = new ColumnUsage(tree).findUsedColumns(schema);
     checkDependsOnlyOnRow(session, tree, false);
 

@@ -13,10 +13,12 @@ import io.tablelog.core.schema.Schema;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
 import io.tablelog.data.engine.ValueType;
+import io.tablelog.data.sql.TypedSql.IntervalUnit;
 import io.tablelog.data.sql.TypedSql.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,10 +42,11 @@ final class ExpressionCompiler {
           "COMPARE_GREATERTHANOREQUALTO", ">=",
           "COMPARE_DISTINCT_FROM", "IS DISTINCT FROM",
           "COMPARE_NOT_DISTINCT_FROM", "IS NOT DISTINCT FROM");
+  private static final Pattern INTERVAL_UNIT =
+      Pattern.compile("(?i:year|month|week|day|hour|minute|(milli|micro)?second)");
   private static final Pattern INTERVAL_TEXT =
-      Pattern.compile("(?i)( *-?\\d+ *(year|month|week|day|hour|minute|(milli|micro)?second)s?)+");
-  private static final Pattern INTERVAL_FUNCTION =
-      Pattern.compile("to_(year|month|week|day|hour|minute|(milli|micro)?second)s");
+      Pattern.compile("(?i)( *-?\\d+ *" + INTERVAL_UNIT + "s?)+");
+  private static final Pattern INTERVAL_FUNCTION = Pattern.compile("to_" + INTERVAL_UNIT + "s");
 
   private final Session session;
   private final TypeRules types;
@@ -255,7 +258,9 @@ final class ExpressionCompiler {
   private TypedSql compileSubquery(JsonNode node) {
     FileSubquery query = FileSubquery.compileQuery(session, node.at("/subquery/node"));
     if (node.path("subquery_type").asText().equals("SCALAR")) {
-      return types.bindSql(query.formatSql(joinItems(query.columns(), TypedSql::sql)));
+      return types
+          .bindSql(query.formatSql(joinItems(query.columns(), TypedSql::sql)))
+          .inheritIntervalUnits(query.columns());
     }
     if (!node.path("comparison_type").asText().equals("COMPARE_EQUAL")) {
       throw createUnsupportedError(node);
@@ -274,7 +279,9 @@ final class ExpressionCompiler {
       sql.append(" WHEN ").append(compileBoolean(conditions.get(index)).sql());
       sql.append(" THEN ").append(values.get(index).sql());
     }
-    return types.bindSql(sql + " ELSE " + values.get(results.size()).sql() + " END");
+    return types
+        .bindSql(sql + " ELSE " + values.get(results.size()).sql() + " END")
+        .inheritIntervalUnits(values);
   }
 
   private TypedSql compileCast(JsonNode node) {
@@ -285,9 +292,11 @@ final class ExpressionCompiler {
           INTERVAL_TEXT.matcher(value.literalText()).matches(),
           "Found the interval %s, expected integers with units, as in '1 day 12 hours'",
           value.sql());
-      return new TypedSql("CAST(" + value.sql() + " AS INTERVAL)", "INTERVAL");
+      return new TypedSql("CAST(" + value.sql() + " AS INTERVAL)", "INTERVAL")
+          .withIntervalUnits(findIntervalUnits(value.literalText()));
     }
-    return TypeRules.castValue(value, target, node.path("try_cast").asBoolean());
+    return TypeRules.castValue(value, target, node.path("try_cast").asBoolean())
+        .inheritIntervalUnits(List.of(value));
   }
 
   private TypedSql compileCall(JsonNode node) {
@@ -301,11 +310,14 @@ final class ExpressionCompiler {
     }
     if (createsStruct) {
       List<String> members = new ArrayList<>();
-      for (TypedSql value : compileNodes(arguments)) {
+      List<TypedSql> values = compileNodes(arguments);
+      for (TypedSql value : values) {
         String member = argumentNames.get(members.size());
         members.add((member.isEmpty() ? "" : quoteName(member) + " := ") + value.sql());
       }
-      return types.bindSql(name + "(" + String.join(", ", members) + ")");
+      return types
+          .bindSql(name + "(" + String.join(", ", members) + ")")
+          .inheritIntervalUnits(values);
     }
     // The parser writes a IN 'b' as contains('b', a), at the location of 'b'.
     if (name.equals("contains")
@@ -335,7 +347,16 @@ final class ExpressionCompiler {
         TypeRules.resolveLiteral(
             compileNode(cast.path("child")), new ValueType("BIGINT", Map.of()));
     count.checkKind(List.of(Kind.INTEGER));
-    return new TypedSql(function + "(CAST(" + count.sql() + " AS INTEGER))", "INTERVAL");
+    return new TypedSql(function + "(CAST(" + count.sql() + " AS INTEGER))", "INTERVAL")
+        .withIntervalUnits(findIntervalUnits(function));
+  }
+
+  private static Set<IntervalUnit> findIntervalUnits(String text) {
+    return INTERVAL_UNIT
+        .matcher(text)
+        .results()
+        .map(match -> IntervalUnit.classifyName(match.group()))
+        .collect(Collectors.toSet());
   }
 
   private static boolean isPlainCall(JsonNode call) {

@@ -5,10 +5,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Lists;
 import io.tablelog.data.engine.DecimalDivision;
 import io.tablelog.data.engine.ValueType;
+import io.tablelog.data.sql.TypedSql.IntervalUnit;
 import io.tablelog.data.sql.TypedSql.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The functions and operators of the standard dialect, by the names that DuckDB's parser uses. */
 record StandardFunctions(TypeRules types) {
@@ -26,15 +28,56 @@ record StandardFunctions(TypeRules types) {
   private static final List<Kind> PRINTABLE =
       List.of(Kind.STRING, Kind.INTEGER, Kind.DECIMAL, Kind.DATETIME);
 
+  /** The functions that keep the months and the days of an interval apart. */
+  private static final Set<String> INTERVAL_PRESERVING_FUNCTIONS =
+      Set.of(
+          "+",
+          "-",
+          "*",
+          "coalesce",
+          "list_value",
+          "list_append",
+          "list_concat",
+          "||",
+          "concat",
+          "len",
+          "length");
+
   TypedSql compileCall(String name, List<TypedSql> arguments) {
+    if (!INTERVAL_PRESERVING_FUNCTIONS.contains(name)) {
+      checkIntervalUnits(arguments);
+    }
+    TypedSql result = compileFunction(name, arguments);
+    boolean subtractsTimes =
+        name.equals("-") && arguments.stream().allMatch(value -> value.getKind() == Kind.DATETIME);
+    return subtractsTimes
+        ? result.withIntervalUnits(Set.of(IntervalUnit.DAY_TIME))
+        : result.inheritIntervalUnits(arguments);
+  }
+
+  private TypedSql compileFunction(String name, List<TypedSql> arguments) {
     return switch (name) {
-      case "+", "-", "*", "abs", "sign", "round", "trunc", "floor", "ceil", "ceiling" ->
+      case "+", "-", "*" -> {
+        checkArgument(
+            !TypedSql.collectIntervalUnits(arguments).contains(IntervalUnit.YEAR_MONTH)
+                || arguments.stream()
+                    .noneMatch(
+                        value -> List.of(Kind.DECIMAL, Kind.FLOAT).contains(value.getKind())),
+            "An interval of years or months can be multiplied only by an integer; found %s",
+            arguments);
+        // A number literal with a sign still takes the type of its context.
+        yield name.equals("+") && arguments.size() == 1 && arguments.get(0).getKind().isNumber()
+            ? arguments.get(0)
+            : compileArithmetic(name, TypeRules.unifyFloatOperands(arguments));
+      }
+      case "abs", "sign", "round", "trunc", "floor", "ceil", "ceiling" ->
           compileArithmetic(name, arguments);
       case "%", "mod" -> {
         // DuckDB itself fails on an exact divisor of zero.
-        TypedSql remainder = compileArithmetic(name, checkCount(name, arguments, 2));
+        List<TypedSql> operands = TypeRules.unifyFloatOperands(checkCount(name, arguments, 2));
+        TypedSql remainder = compileArithmetic(name, operands);
         yield remainder.getKind() == Kind.FLOAT
-            ? bindCall(name, List.of(arguments.get(0), restrictDivisor(arguments.get(1))))
+            ? bindCall(name, List.of(operands.get(0), restrictDivisor(operands.get(1))))
             : remainder;
       }
       // Outside a function's domain, DuckDB returns NaN, which is greater than every number.
@@ -42,10 +85,14 @@ record StandardFunctions(TypeRules types) {
       case "ln", "log10" -> compileInDomain(name, arguments, "v <= 0", "above 0");
       case "power", "pow" ->
           TypeRules.restrictValue(
-              bindCall(name, checkArguments(arguments, List.of(NUMBER))),
+              bindCall(
+                  name, checkArguments(TypeRules.unifyFloatOperands(arguments), List.of(NUMBER))),
               "NOT isfinite(v)",
               "a finite result of " + name);
-      case "/" -> compileDivision(checkArguments(checkCount(name, arguments, 2), List.of(NUMBER)));
+      case "/" ->
+          compileDivision(
+              checkArguments(
+                  TypeRules.unifyFloatOperands(checkCount(name, arguments, 2)), List.of(NUMBER)));
       case "coalesce", "greatest", "least", "list_value" ->
           bindCall(name, types.unifyOperands(arguments));
       case "nullif" -> bindCall(name, unifyCompared(arguments));
@@ -66,6 +113,23 @@ record StandardFunctions(TypeRules types) {
                     ? TypeRules.restrictValue(value, "v < 0", "a position or length of at least 0")
                     : value);
         yield bindCall(name, values);
+      }
+      case "trim", "ltrim", "rtrim" -> {
+        // By default, DuckDB also removes no-break spaces and Unicode's other separators.
+        List<TypedSql> values = checkArguments(arguments, List.of(STRING));
+        if (values.size() == 1) {
+          values.add(new TypedSql("' '", "VARCHAR"));
+        }
+        yield bindCall(name, values);
+      }
+      case "to_timestamp" -> {
+        // DuckDB reads the seconds as a double, which lacks the microseconds of far years.
+        TypedSql seconds = checkArguments(checkCount(name, arguments, 1), List.of(NUMBER)).get(0);
+        yield seconds.getKind().isExactNumber()
+            ? types.bindSql(
+                "make_timestamptz(CAST(CAST(%s AS DECIMAL(24,6)) * 1000000 AS BIGINT))"
+                    .formatted(seconds.sql()))
+            : bindCall(name, arguments);
       }
       case "date_part" -> {
         // DuckDB drops the fraction of SECOND, and engines number the days of DOW differently.
@@ -101,7 +165,7 @@ record StandardFunctions(TypeRules types) {
   private static List<List<Kind>> getParameters(String name) {
     return switch (name) {
       case "~~", "!~~", "~~*", "!~~*", "like_escape", "ilike_escape" -> List.of(STRING);
-      case "lower", "upper", "trim", "ltrim", "rtrim", "replace", "reverse" -> List.of(STRING);
+      case "lower", "upper", "replace", "reverse" -> List.of(STRING);
       case "starts_with", "ends_with", "contains", "position", "strpos" -> List.of(STRING);
       case "regexp_matches", "regexp_replace", "char_length", "unhex" -> List.of(STRING);
       case "json_extract_string", "->>", "string_split" -> List.of(STRING);
@@ -113,7 +177,7 @@ record StandardFunctions(TypeRules types) {
       case "length", "len" -> List.of(List.of(Kind.STRING, Kind.LIST));
       case "//", "make_date" -> List.of(INTEGER);
       case "exp", "isnan", "isfinite" -> List.of(NUMBER);
-      case "to_timestamp", "sum", "avg" -> List.of(NUMBER);
+      case "sum", "avg" -> List.of(NUMBER);
       case "year", "quarter", "month", "day", "hour", "minute", "epoch" -> List.of(DATETIME);
       case "epoch_ms", "epoch_us", "epoch_ns" -> List.of(List.of(Kind.DATETIME, Kind.INTEGER));
       case "date_trunc", "date_diff" -> List.of(STRING, DATETIME);
@@ -135,7 +199,16 @@ record StandardFunctions(TypeRules types) {
           "%s cannot be compared; cast it, or compare its members",
           operand);
     }
+    checkIntervalUnits(operands);
     return types.unifyOperands(operands);
+  }
+
+  /** DuckDB compares intervals as if a month had 30 days, and a year 360. */
+  private static void checkIntervalUnits(List<TypedSql> operands) {
+    checkArgument(
+        TypedSql.collectIntervalUnits(operands).size() <= 1,
+        "An interval of years or months is compared with one of days or less in %s; compare times instead, as in placed < now() - INTERVAL 7 YEAR",
+        operands);
   }
 
   private static boolean isComparable(ValueType type) {
@@ -151,11 +224,14 @@ record StandardFunctions(TypeRules types) {
     container.checkKind(List.of(Kind.LIST, Kind.MAP, Kind.STRUCT));
     List<TypedSql> operands = List.of(container, key);
     if (container.getKind() == Kind.MAP) {
-      return bindCall("map_extract_value", matchChild(operands, Kind.MAP, "key"));
+      checkIntervalUnits(operands);
+      return bindCall("map_extract_value", matchChild(operands, Kind.MAP, "key"))
+          .inheritIntervalUnits(operands);
     }
     boolean isStruct = container.getKind() == Kind.STRUCT;
     key.checkKind(isStruct ? STRING : INTEGER);
-    return bindCall(isStruct ? "struct_extract" : "list_extract", operands);
+    return bindCall(isStruct ? "struct_extract" : "list_extract", operands)
+        .inheritIntervalUnits(operands);
   }
 
   /** Converts the second argument to the type of the elements or keys of the first. */

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -117,6 +118,10 @@ final class TypeRules {
       ValueType decimal = new ValueType("DECIMAL(38," + scale + ")", Map.of());
       return values.stream().map(value -> castValue(value, decimal, /* isTry= */ false)).toList();
     }
+    return convertValues(values, common);
+  }
+
+  private static List<TypedSql> convertValues(List<TypedSql> values, ValueType common) {
     // DuckDB would convert an exact number to the type of a float operand.
     return values.stream()
         .map(
@@ -125,6 +130,30 @@ final class TypeRules {
                     ? castValue(value, common, /* isTry= */ false)
                     : convertValue(value, common))
         .toList();
+  }
+
+  /**
+   * Converts the exact operands of floating-point arithmetic to doubles. DuckDB would round them to
+   * the type of the other operand. Returns any other {@code operands} as they are.
+   */
+  static List<TypedSql> unifyFloatOperands(List<TypedSql> operands) {
+    Optional<TypedSql> floatingPoint =
+        operands.stream().filter(value -> value.getKind() == Kind.FLOAT).findFirst();
+    if (floatingPoint.isEmpty()
+        || !operands.stream().allMatch(value -> value.getKind().isNumber())) {
+      return operands;
+    }
+    List<TypedSql> values =
+        operands.stream()
+            .map(
+                value ->
+                    value.getKind().isExactNumber()
+                        ? resolveLiteral(value, floatingPoint.get().type())
+                        : value)
+            .toList();
+    return values.stream().anyMatch(value -> value.getKind().isExactNumber())
+        ? convertValues(values, new ValueType("DOUBLE", Map.of()))
+        : values;
   }
 
   private ValueType findCommonType(List<TypedSql> values) {

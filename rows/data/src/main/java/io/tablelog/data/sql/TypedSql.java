@@ -7,6 +7,7 @@ import io.tablelog.data.engine.ValueType;
 import io.tablelog.data.sql.TypedSql.Kind;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -17,8 +18,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sql DuckDB SQL that can be an operand without further parentheses
  * @param literalText the value of a string or number literal, which takes the type of its context
+ * @param intervalUnits the units that the intervals in the value may have
  */
-record TypedSql(String sql, ValueType type, @Nullable String literalText) {
+record TypedSql(
+    String sql, ValueType type, @Nullable String literalText, Set<IntervalUnit> intervalUnits) {
   static final TypedSql NULL = new TypedSql("NULL", "\"NULL\"");
 
   /** A group of types to which the same operations apply. */
@@ -59,12 +62,48 @@ record TypedSql(String sql, ValueType type, @Nullable String literalText) {
     }
   }
 
+  /** A month has no fixed number of days, so these units do not convert to each other. */
+  enum IntervalUnit {
+    YEAR_MONTH,
+    DAY_TIME;
+
+    static IntervalUnit classifyName(String unitName) {
+      return unitName.matches("(?i)year|month") ? YEAR_MONTH : DAY_TIME;
+    }
+  }
+
+  TypedSql(String sql, ValueType type, @Nullable String literalText) {
+    this(sql, type, literalText, Set.of());
+  }
+
   TypedSql(String sql, String scalarTypeName) {
     this(sql, new ValueType(scalarTypeName, Map.of()), null);
   }
 
   TypedSql withLiteralText(String text) {
     return new TypedSql(sql, type, text);
+  }
+
+  TypedSql withIntervalUnits(Set<IntervalUnit> units) {
+    return new TypedSql(sql, type, literalText, hasInterval(type) ? units : Set.of());
+  }
+
+  /**
+   * Returns this result with the interval units of the {@code operands} that it is computed from.
+   */
+  TypedSql inheritIntervalUnits(List<TypedSql> operands) {
+    return withIntervalUnits(collectIntervalUnits(operands));
+  }
+
+  static Set<IntervalUnit> collectIntervalUnits(List<TypedSql> values) {
+    return values.stream()
+        .flatMap(value -> value.intervalUnits.stream())
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean hasInterval(ValueType type) {
+    return Kind.classifyType(type) == Kind.INTERVAL
+        || type.children().values().stream().anyMatch(TypedSql::hasInterval);
   }
 
   Kind getKind() {

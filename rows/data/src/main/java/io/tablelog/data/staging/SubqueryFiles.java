@@ -1,5 +1,6 @@
 package io.tablelog.data.staging;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static io.tablelog.data.engine.Sql.quoteName;
 import static io.tablelog.data.engine.Sql.quoteText;
 
@@ -10,6 +11,7 @@ import io.tablelog.data.input.Input;
 import io.tablelog.data.input.SourceInputs;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 
 /** Reads the files that a statement's subqueries name, once and by the rules for all input. */
 public final class SubqueryFiles {
@@ -21,8 +23,11 @@ public final class SubqueryFiles {
   /**
    * Copies the file, and creates a view of the same name, which DuckDB then prefers to the file. A
    * table would also have the pseudo-column {@code rowid}.
+   *
+   * @param knownNames the columns of the table and of the statement, of which a CSV header needs
+   *     one
    */
-  public static void loadFile(Session session, String name) {
+  public static void loadFile(Session session, String name, Set<String> knownNames) {
     String tableName = name + " copy";
     if (!session
         .queryTexts("SELECT 1 FROM duckdb_tables() WHERE table_name = " + quoteText(tableName))
@@ -31,6 +36,10 @@ public final class SubqueryFiles {
     }
     String create = "CREATE TEMP TABLE " + quoteName(tableName) + " AS ";
     if (SourceInputs.openWithoutSchema(Path.of(name)) instanceof Input.Rows rows) {
+      checkArgument(
+          rows.schema().getFields().stream().anyMatch(field -> knownNames.contains(field.name())),
+          "The first line of %s may be data, because it names no column of the table or the statement. Give the file a header, and select its columns by name",
+          name);
       StagingTable text = new StagingTable(session, rows.schema());
       var unused = text.appendRows(rows, /* allowsOmissions= */ false);
       String columns =

@@ -14,6 +14,10 @@ public final class ObjectStores {
   private static final Pattern S3_LOCATION =
       Pattern.compile("s3a?://([^/]*)/?(.*)", Pattern.DOTALL);
 
+  /** Path libraries turn {@code s3://bucket} into {@code s3:/bucket}, which is a relative path. */
+  private static final Pattern URI_PREFIX =
+      Pattern.compile("(?i)\\s*([a-z][a-z0-9+.-]+:/|s3[an]?:)");
+
   private ObjectStores() {}
 
   /** Opens {@code location} with the S3 settings of this process's environment. */
@@ -47,7 +51,9 @@ public final class ObjectStores {
     if (location.startsWith("file:")) {
       return new LocalObjectStore(Path.of(URI.create(location)));
     }
-    if (location.isBlank() || location.contains("://")) {
+    if (location.isBlank()
+        || location.contains("://")
+        || URI_PREFIX.matcher(location).lookingAt()) {
       throw new IllegalArgumentException(
           "Invalid location \"" + location + "\": expected a directory or s3://bucket/prefix");
     }
