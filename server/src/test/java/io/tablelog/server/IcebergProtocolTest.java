@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tablelog.client.Append;
 import io.tablelog.client.Table;
+import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Partition;
+import io.tablelog.core.schema.PartitionField;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.Value;
@@ -84,6 +88,47 @@ final class IcebergProtocolTest extends ServerFixture {
 
     assertThat(response.statusCode()).isEqualTo(status);
     assertThat(parseBody(response).at("/error/type").asText()).isEqualTo(type);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      10    | {"type": "eq", "term": {"type": "transform", "transform": "truncate[10]", "term": "id"}, "value": 10}
+      0 20  | {"type": "not", "child": {"type": "eq", "term": {"type": "transform", "transform": "truncate[10]", "term": "id"}, "value": 10}}
+      0 20  | {"type": "or", "left": {"type": "gt", "term": {"type": "transform", "transform": "truncate[10]", "term": "id"}, "value": 10}, "right": {"type": "lt", "term": "id", "value": 10}}
+      0 10 20 | {"type": "eq", "term": {"type": "transform", "transform": "bucket[4]", "term": "id"}, "value": 1}
+      """)
+  void plansExactlyThePartitionsOfATransformFilter(String expectedPartitions, String filter) {
+    try (Transaction transaction = table.beginTransaction()) {
+      transaction.removeFiles(transaction.scanFiles(Predicates.alwaysTrue()));
+      transaction.commitWithoutBatchId();
+    }
+    table.alterTable(SchemaChange.setPartitioning("truncate(10, id)"));
+    try (Append append = table.beginAppend()) {
+      PartitionField field =
+          table.getDefinition().getPartitioning().listFields().stream()
+              .filter(candidate -> !candidate.isIdentity())
+              .findFirst()
+              .orElseThrow();
+      for (long value : List.of(0L, 10L, 20L)) {
+        append.addFile(
+            DataFile.builder()
+                .setPath(append.getFileAllocator().allocatePath())
+                .setByteCount(100)
+                .setRowCount(100)
+                .setPartition(Partition.EMPTY.appendValue(field, Value.ofLong(value)))
+                .build());
+      }
+      append.commitWithoutBatchId();
+    }
+
+    JsonNode plan = parseBody(callTable("POST", "/plan", "{\"filter\": " + filter + "}"));
+
+    assertThat(plan.findValues("partition"))
+        .extracting(partition -> partition.get(0).asText())
+        .containsExactly(expectedPartitions.split(" "));
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.tablelog.core.expression.Predicates;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.util.List;
+import java.util.Optional;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.expressions.BoundPredicate;
 import org.apache.iceberg.expressions.BoundReference;
@@ -17,8 +18,8 @@ import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.ByteBuffers;
 
 /**
- * Turns an Iceberg filter into a predicate that selects at least the same rows, and exactly the
- * same partitions: Spark answers a count under a partition filter from the planned files alone.
+ * Turns an Iceberg filter into a predicate that selects at least the same rows. {@link
+ * PartitionFilters} narrows its files to exactly the same partitions.
  */
 final class FilterConverter extends ExpressionVisitors.ExpressionVisitor<Predicate> {
   private final ScanColumns columns;
@@ -33,11 +34,20 @@ final class FilterConverter extends ExpressionVisitors.ExpressionVisitor<Predica
 
   @Override
   public <T> Predicate predicate(UnboundPredicate<T> term) {
+    return bindTerm(term, columns)
+        .map(bound -> ExpressionVisitors.visit(bound, this))
+        .orElse(alwaysTrue());
+  }
+
+  /**
+   * Returns empty for a term on a nested field, and for one whose literal does not bind exactly.
+   */
+  static Optional<Expression> bindTerm(UnboundPredicate<?> term, ScanColumns columns) {
     String name = term.ref().name();
     Types.NestedField column = columns.resolveName(name);
     if (columns.snapshotSchema().asStruct().field(column.fieldId()) == null
         || (column.type().equals(Types.FloatType.get()) && exceedsFloatRange(term))) {
-      return alwaysTrue();
+      return Optional.empty();
     }
     // pyiceberg sends an instant as its time in UTC, without an offset.
     List<Type> literalTypes =
@@ -48,12 +58,12 @@ final class FilterConverter extends ExpressionVisitors.ExpressionVisitor<Predica
       try {
         Types.StructType struct =
             Types.StructType.of(Types.NestedField.optional(column.fieldId(), name, type));
-        return ExpressionVisitors.visit(term.bind(struct, true), this);
+        return Optional.of(term.bind(struct, true));
       } catch (ValidationException | DateTimeException mismatch) {
         // A literal's JSON form does not always give its type. The client applies the whole filter.
       }
     }
-    return alwaysTrue();
+    return Optional.empty();
   }
 
   /** Iceberg binds such a literal as if no value were infinite. */

@@ -9,8 +9,10 @@ import io.tablelog.iceberg.metadata.IcebergLayout;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
@@ -22,6 +24,7 @@ record PlanEncoder(
     List<ResidualFilters> residualsBySpecId,
     IcebergLayout layout,
     Function<io.tablelog.core.file.DataFile, DataFile> converter,
+    Predicate<DataFile> partitionFilter,
     boolean isFirstPage) {
   /** Each task repeats the filter, so one page of the index may need many responses. */
   private static final int RESPONSE_BYTE_COUNT = 4 << 20;
@@ -51,12 +54,21 @@ record PlanEncoder(
       FileList files = page.files();
       int index = 0;
       int deleteCount = 0;
+      List<DeleteFile> usedDeleteFiles = new ArrayList<>();
       json.writeArrayFieldStart("file-scan-tasks");
       while (index < files.size() && output.size() < RESPONSE_BYTE_COUNT) {
         io.tablelog.core.file.DataFile file = files.get(index++);
         if (ExportKeys.isExported(file)) {
-          int deleteIndex = ExportKeys.hasDeleteFile(file) ? deleteCount++ : -1;
+          deleteCount += ExportKeys.hasDeleteFile(file) ? 1 : 0;
           var converted = converter.apply(file);
+          if (!partitionFilter.test(converted)) {
+            continue;
+          }
+          int deleteIndex = -1;
+          if (ExportKeys.hasDeleteFile(file)) {
+            deleteIndex = usedDeleteFiles.size();
+            usedDeleteFiles.add(deleteFiles.get(deleteCount - 1));
+          }
           writeTask(
               json,
               converted,
@@ -67,7 +79,7 @@ record PlanEncoder(
       }
       json.writeEndArray();
       json.writeArrayFieldStart("delete-files");
-      for (DeleteFile deleteFile : deleteFiles.subList(0, deleteCount)) {
+      for (DeleteFile deleteFile : usedDeleteFiles) {
         ContentFileParser.toJson(deleteFile, layout.getSpecs().get(deleteFile.specId()), json);
       }
       json.writeEndArray();

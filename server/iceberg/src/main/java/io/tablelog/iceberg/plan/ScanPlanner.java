@@ -196,6 +196,7 @@ public final class ScanPlanner {
             layout,
             converter.andThen(
                 file -> statisticsIds.map(ids -> retainStatistics(file, ids)).orElse(file)),
+            PartitionFilters.createFilter(filter, columns, layout.getSpecs()),
             isFirstPage));
   }
 
