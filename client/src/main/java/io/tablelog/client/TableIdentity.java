@@ -10,6 +10,7 @@ import io.tablelog.core.runtime.Futures;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -75,6 +76,16 @@ public final class TableIdentity {
   /** Returns whether the table was a replica, which may lack the last commits of its source. */
   public boolean isPromoted() {
     return !promotionId.isEmpty();
+  }
+
+  /**
+   * Returns the last version that the newest promotion took over from its source, if there was one.
+   */
+  public OptionalLong findPromotedVersion() {
+    return formerIdentities.stream()
+        .filter(former -> !former.getWasDropped())
+        .mapToLong(FormerIdentity::getLastVersion)
+        .max();
   }
 
   /** Returns whether {@code tableId} is the current id or a former one. */

@@ -23,6 +23,7 @@ import io.tablelog.data.sql.Condition;
 import io.tablelog.data.sql.SqlDialect;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.ProgressListener;
+import io.tablelog.jobs.StorageFailures;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.Compactor;
 import io.tablelog.jobs.compaction.Compactors;
@@ -276,7 +277,8 @@ public final class DataEngine implements AutoCloseable {
   /** Runs a SELECT statement on the version of each table that {@code snapshotSelector} returns. */
   public QueryResult runQuery(
       Catalog catalog, String sql, Function<Table, Snapshot> snapshotSelector) {
-    return QueryRunner.runQuery(database, catalog, sql, snapshotSelector);
+    return StorageFailures.callTranslated(
+        () -> QueryRunner.runQuery(database, catalog, sql, snapshotSelector));
   }
 
   /**

@@ -11,12 +11,15 @@ import io.tablelog.client.Catalog;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.Table;
+import io.tablelog.client.TableCreation;
 import io.tablelog.client.Transaction;
 import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.compaction.CompactionOptions;
@@ -209,6 +212,46 @@ final class RevertTest extends WarehouseTest {
   }
 
   @Test
+  void refusesCommitsThatChangedMarkers() {
+    Table keyed =
+        catalog.createTable(
+            "keyed",
+            TableDefinition.parseText("id int not null, n int not null")
+                .applyChanges(SchemaChange.setPrimaryKey(List.of("id"), "n")));
+    appendRows(keyed, createRow(1, 0), createRow(2, 0));
+    KeyedTable.of(keyed)
+        .commitWithoutBatchId(
+            ChangeBatch.builder(keyed.getDefinition()).addDelete(Map.of("id", 1, "n", 5)).build());
+    long restore = keyed.restoreVersion(2).version();
+
+    assertThatThrownBy(() -> engine.revertVersion(keyed, restore))
+        .hasMessageContaining("has a sequence column, first raise their values");
+    keyed.restoreVersion(3);
+    long delete =
+        KeyedTable.of(keyed)
+            .commitWithoutBatchId(
+                ChangeBatch.builder(keyed.getDefinition())
+                    .addDelete(Map.of("id", 2, "n", 5))
+                    .build())
+            .version();
+    keyed.alterTable(SchemaChange.dropPrimaryKey());
+    assertThatThrownBy(() -> engine.revertVersion(keyed, delete))
+        .hasMessageContaining("marked as deleted");
+  }
+
+  @Test
+  void revertsAfterAColumnNameIsReused() {
+    long version = updateRow(1, 5);
+    table.alterTable(
+        SchemaChange.renameColumn("n", "former"),
+        SchemaChange.addColumn("n", PrimitiveType.STRING));
+
+    engine.revertVersion(table, version);
+
+    assertThat(readTable()).containsExactly("1|0|NULL", "2|0|NULL", "3|0|NULL");
+  }
+
+  @Test
   void refusesOverwriteThatReplacedColumns() {
     long version;
     try (Transaction transaction = table.beginTransaction()) {
@@ -249,6 +292,22 @@ final class RevertTest extends WarehouseTest {
     assertThatThrownBy(() -> engine.revertVersion(undropped, undropped.getSnapshot().getVersion()))
         .hasMessageContaining("part of an undrop");
     assertThat(readTable()).containsExactly("1|0", "2|0", "3|0");
+  }
+
+  @Test
+  void refusesReplacementButNotCreationAfterADrop() {
+    Table source = catalog.createTable("source", TableDefinition.parseText("id int"));
+    appendRows(source, createRow(7));
+    long replacement = commitRows(catalog.beginReplace("t", source.getDefinition()), source);
+
+    assertThatThrownBy(() -> engine.revertVersion(catalog.loadTable("t"), replacement))
+        .hasMessageContaining("replaced table t");
+    assertThat(readTable()).containsExactly("7");
+
+    catalog.dropTable("t");
+    long creation = commitRows(catalog.beginCreateOrReplace("t", source.getDefinition()), source);
+    engine.revertVersion(catalog.loadTable("t"), creation);
+    assertThat(readTable()).isEmpty();
   }
 
   @Test
@@ -439,5 +498,25 @@ final class RevertTest extends WarehouseTest {
 
   private void compactFiles() {
     engine.createCompactor(table, CompactionOptions.DEFAULT.withRewriteAll(true)).runPass();
+  }
+
+  /** Commits the one-row files of {@code source} with {@code creation}, and returns the version. */
+  private long commitRows(TableCreation creation, Table source) {
+    try (creation) {
+      for (DataFile file : source.getSnapshot().scanFiles(Predicates.alwaysTrue())) {
+        String path = creation.getFileAllocator().allocatePath();
+        byte[] bytes =
+            source.getObjectStore().getObject(file.getPhysicalPath()).join().orElseThrow().bytes();
+        creation.getObjectStore().putObject(path, bytes).join();
+        creation.addFile(
+            DataFile.builder()
+                .setPath(path)
+                .setByteCount(bytes.length)
+                .setRowCount(1)
+                .setHasFieldIds(true)
+                .build());
+      }
+      return creation.commitWithoutBatchId().version();
+    }
   }
 }

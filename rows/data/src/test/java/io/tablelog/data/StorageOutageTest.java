@@ -10,12 +10,14 @@ import io.tablelog.client.TablelogException;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.sequencer.KeyedTable;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Tag;
@@ -25,8 +27,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Tag("slow")
 class StorageOutageTest {
   @ParameterizedTest
-  @CsvSource({"true,true", "true,false", "false,false"})
-  void reportsAFailedReadOfDataAsATablelogException(boolean isRetryable, boolean isCompaction) {
+  @CsvSource({"true,compact", "true,delete", "false,delete", "true,query", "true,lookup"})
+  void reportsAFailedReadOfDataAsATablelogException(boolean isRetryable, String operation) {
     AtomicBoolean isUnavailable = new AtomicBoolean();
     ObjectStore memory = new MemoryObjectStore(InstantSource.system());
     ObjectStore store =
@@ -60,9 +62,12 @@ class StorageOutageTest {
       }
 
       assertThatThrownBy(
-              isCompaction
-                  ? engine.createCompactor(table, CompactionOptions.DEFAULT)::runPass
-                  : engine.deleteRows(table, "id = 1")::commitWithoutBatchId)
+              switch (operation) {
+                case "compact" -> engine.createCompactor(table, CompactionOptions.DEFAULT)::runPass;
+                case "delete" -> engine.deleteRows(table, "id = 1")::commitWithoutBatchId;
+                case "query" -> () -> engine.runQuery(catalog, "SELECT max(id) FROM t").close();
+                default -> () -> KeyedTable.of(table).lookUpRows(Map.of("id", 1L));
+              })
           .isExactlyInstanceOf(expectedType);
     }
   }

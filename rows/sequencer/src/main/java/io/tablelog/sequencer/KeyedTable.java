@@ -7,6 +7,7 @@ import io.tablelog.client.Committed;
 import io.tablelog.client.GroupedBatch;
 import io.tablelog.client.PreviousBatch;
 import io.tablelog.client.Table;
+import io.tablelog.jobs.StorageFailures;
 import io.tablelog.parquet.store.FileStores;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +110,8 @@ public final class KeyedTable {
    */
   public List<Map<String, @Nullable Object>> lookUpRows(Map<String, ?> key) {
     try (FileStores fileStores = new FileStores(environment)) {
-      return KeyLookup.findRows(table, table.getSnapshot(), fileStores, key);
+      return StorageFailures.callTranslated(
+          () -> KeyLookup.findRows(table, table.getSnapshot(), fileStores, key));
     }
   }
 

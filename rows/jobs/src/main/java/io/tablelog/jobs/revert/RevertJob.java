@@ -12,6 +12,7 @@ import io.tablelog.client.Committed;
 import io.tablelog.client.DefinitionCheck;
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.Table;
+import io.tablelog.client.TablePredecessors;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
@@ -87,6 +88,12 @@ public final class RevertJob extends TableJob {
             .findFirst()
             .orElseThrow(
                 () -> new IllegalArgumentException("Version " + version + " is part of an undrop"));
+    // The feed shows a replacement as the insertion of its rows, and omits those that it dropped.
+    checkArgument(
+        !TablePredecessors.isReplacement(table, reverted.entry()),
+        "Version %s replaced table %s, and cannot be reverted, because the former table's rows would not return",
+        version,
+        table.getName());
     JobResult result =
         new RevertJob(table, stores, options, reverted, includesAllBatches)
             .commitBatch(BatchId.of(WRITER_ID, version));
@@ -113,7 +120,7 @@ public final class RevertJob extends TableJob {
           version,
           reverted.entry().operation());
       TableDefinition definition = transaction.getDefinition();
-      RevertRules.checkCommit(reverted, definition, includesAllBatches);
+      RevertRules.checkCommit(reverted, includesAllBatches);
       transaction.setDefinitionCheck(DefinitionCheck.requireDefinition(definition));
       TableReader reader = new TableReader(definition, table.getObjectStore(), stores);
       AddedRows addedRows =

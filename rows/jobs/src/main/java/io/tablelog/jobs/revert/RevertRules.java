@@ -12,7 +12,6 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
-import io.tablelog.jobs.StreamSchemas;
 import java.util.List;
 import java.util.Optional;
 
@@ -26,7 +25,7 @@ final class RevertRules {
         : entry.members().stream().map(HistoryEntry.Member::batch).toList();
   }
 
-  static void checkCommit(Change commit, TableDefinition current, boolean includesAllBatches) {
+  static void checkCommit(Change commit, boolean includesAllBatches) {
     HistoryEntry entry = commit.entry();
     List<BatchId> batches = listBatches(entry);
     checkArgument(
@@ -46,8 +45,13 @@ final class RevertRules {
         "Version %s is a step of a migration, and cannot be reverted",
         entry.version());
     // A delete of an absent key has no row in the feed, but its marker supersedes later upserts.
-    if (current.findPrimaryKey().isPresent()
-        && commit.addedFiles().stream().anyMatch(MarkerFiles::isMarkerFile)) {
+    // A restore removes markers, which a revert cannot bring back.
+    // The markers apply again if a dropped key is declared again.
+    if (Iterables.any(
+        Iterables.concat(
+            commit.addedFiles(),
+            entry.kind() == HistoryEntry.Kind.RESTORE ? commit.removedFiles() : List.of()),
+        MarkerFiles::isMarkerFile)) {
       throw createKeyError(entry.version());
     }
   }
@@ -56,7 +60,9 @@ final class RevertRules {
   static void checkRemovedRows(
       HistoryEntry entry, TableDefinition original, TableDefinition current) {
     Optional<Field> dropped =
-        StreamSchemas.findReplacedField(original.getSchema(), current.getSchema());
+        original.getSchema().getFieldsById().values().stream()
+            .filter(field -> current.getSchema().findField(field.id()).isEmpty())
+            .findFirst();
     checkArgument(
         dropped.isEmpty(),
         "Version %s cannot be reverted, because column '%s' of the rows that it removed has been dropped",
@@ -73,7 +79,8 @@ final class RevertRules {
     return new IllegalArgumentException(
         ("Version %d cannot be reverted, because its removed rows may have keys that were written"
                 + " or marked as deleted since. On a table with a primary key, only appends and"
-                + " upserts without deletes can be reverted; upsert the rows of the change feed")
+                + " upserts without deletes can be reverted. Upsert the former rows of the change feed;"
+                + " if the table has a sequence column, first raise their values above those that the version wrote")
             .formatted(version));
   }
 

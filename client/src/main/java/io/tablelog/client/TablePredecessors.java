@@ -1,0 +1,48 @@
+package io.tablelog.client;
+
+import io.tablelog.core.log.LogCache;
+import io.tablelog.core.log.LogReader;
+import io.tablelog.core.log.TimeSearch;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Reads what a table's log says about the dropped tables before it. Not part of the public API. */
+public final class TablePredecessors {
+  private TablePredecessors() {}
+
+  /**
+   * Returns whether {@code entry} has the rows of a replacement, which is a drop, a create entry
+   * and that one.
+   */
+  public static boolean isReplacement(Table table, HistoryEntry entry) {
+    return readLog(table, log -> log.readFile(entry.logSequence())).getEntries().stream()
+        .anyMatch(other -> other.hasDrop() && other.getVersion() == entry.version() - 2);
+  }
+
+  /**
+   * Returns whether a reader at {@code time}, which must not follow {@code creation}, can have seen
+   * a predecessor: the time is neither before the first table, nor after the last drop.
+   */
+  public static boolean hadPredecessorAt(Table table, HistoryEntry creation, Instant time) {
+    if (creation.version() == 1 || time.isBefore(Instant.EPOCH)) {
+      return false;
+    }
+    long sequence =
+        readLog(
+            table,
+            log -> TimeSearch.findSequence(log, creation.logSequence() - 1, time.toEpochMilli()));
+    long version =
+        sequence == 0 ? 0 : readLog(table, log -> log.readFile(sequence)).body().getVersion();
+    return 0 < version && version < creation.version() - 1;
+  }
+
+  private static <T> T readLog(Table table, Function<LogReader, CompletableFuture<T>> read) {
+    TableSession session = table.getAsync().getSession();
+    LogReader log =
+        new LogReader(session.getName(), session.getParts().getObjectStore(), new LogCache(0));
+    return Blocking.awaitResult(
+        Failures.callTranslated(
+            () -> session.getStorageCalls().callForRead(() -> read.apply(log))));
+  }
+}
