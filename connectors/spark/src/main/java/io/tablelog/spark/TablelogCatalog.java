@@ -411,7 +411,8 @@ public final class TablelogCatalog
         name,
         PROCEDURE_NAMESPACE,
         identifier);
-    return Procedures.loadProcedure(identifier.name(), getWarehouse(), this::refreshCachedData);
+    return Procedures.loadProcedure(
+        identifier.name(), name, getWarehouse(), this::refreshCachedData);
   }
 
   @Override

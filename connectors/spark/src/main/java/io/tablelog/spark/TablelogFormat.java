@@ -96,7 +96,7 @@ public class TablelogFormat
     SparkVersions.checkSupported();
     String path = options.get("path");
     checkArgument(path != null, "The format tablelog requires exactly one table name or location");
-    return resolvePath(path, SparkSession.active().catalog().currentCatalog());
+    return resolvePath(path, SparkSession.active());
   }
 
   /**
@@ -105,18 +105,18 @@ public class TablelogFormat
    */
   static void checkPath(@Nullable String path, String tableName) {
     // A cached query or a stream is planned in a clone of its session, which forgets USE.
-    checkPath(path, tableName, tableName.substring(0, tableName.indexOf('.')));
+    if (path != null) {
+      checkName(
+          path, resolvePath(path, tableName.substring(0, tableName.indexOf('.')), null), tableName);
+    }
   }
 
-  private static void checkPath(@Nullable String path, String tableName, String currentCatalog) {
-    if (path != null) {
-      QualifiedName name = resolvePath(path, currentCatalog);
-      checkArgument(
-          tableName.equals(name.catalog() + "." + name.identifier()),
-          "The path %s is not the location of table %s. In a session that is not the thread's active one, name a table as CATALOG.default.TABLE",
-          path,
-          tableName);
-    }
+  private static void checkName(String path, QualifiedName name, String tableName) {
+    checkArgument(
+        tableName.equals(name.catalog() + "." + name.identifier()),
+        "The path %s is not the location of table %s. In a session that is not the thread's active one, name a table as CATALOG.default.TABLE",
+        path,
+        tableName);
   }
 
   /**
@@ -124,16 +124,28 @@ public class TablelogFormat
    * not pass that session when it resolves the target of save or start.
    */
   static void checkTargetPath(@Nullable String path, String tableName, SparkSession session) {
-    checkPath(path, tableName, session.catalog().currentCatalog());
+    if (path != null) {
+      checkName(path, resolvePath(path, session), tableName);
+    }
   }
 
-  private static QualifiedName resolvePath(String path, String currentCatalog) {
+  private static QualifiedName resolvePath(String path, SparkSession session) {
+    return resolvePath(path, session.catalog().currentCatalog(), session);
+  }
+
+  /**
+   * {@code session} supplies the current namespace, and is null if an earlier call has checked
+   * that.
+   */
+  private static QualifiedName resolvePath(
+      String path, String currentCatalog, @Nullable SparkSession session) {
     return path.contains("/")
         ? resolveLocation(qualifyLocation(path))
-        : resolveName(path, currentCatalog);
+        : resolveName(path, currentCatalog, session);
   }
 
-  private static QualifiedName resolveName(String text, String currentCatalog) {
+  private static QualifiedName resolveName(
+      String text, String currentCatalog, @Nullable SparkSession session) {
     List<String> parts =
         new ArrayList<>(CollectionConverters.asJava(UnresolvedAttribute.parseAttributeName(text)));
     String table = parts.remove(parts.size() - 1);
@@ -146,6 +158,9 @@ public class TablelogFormat
         text,
         catalogs);
     if (parts.isEmpty()) {
+      if (session != null) {
+        Identifiers.checkUnqualifiedName(session, catalog, table);
+      }
       parts.add(TablelogCatalog.NAMESPACE);
     }
     return new QualifiedName(catalog, Identifier.of(parts.toArray(String[]::new), table));

@@ -125,6 +125,19 @@ class ProcedureTest extends SparkFixture {
   }
 
   @Test
+  void refusesAnImportWithADeclaredRead() {
+    String location = directory.resolve("files").toString();
+    spark.sql("SELECT 1 AS id").write().parquet(location);
+    String call = "CALL lake.system.import('imported', '" + location + "')";
+    runSql("CREATE TABLE imported (id INT)", "SET `spark.tablelog.read-version`=1");
+
+    assertThatThrownBy(() -> runSql(call)).hasStackTraceContaining("cannot validate");
+
+    runSql("SET `spark.tablelog.read-version`=none", call);
+    assertThat(queryRows("TABLE imported")).containsExactly("1");
+  }
+
+  @Test
   void importsHivePartitionedFilesInPlace() {
     String location = directory.resolve("existing files").toString();
     spark

@@ -14,6 +14,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Tag("slow")
 class RenamedTableTest extends StreamFixture {
   @Test
+  void refreshesTheCacheOfARenamedSink() throws Exception {
+    StreamingQuery query = createWriter(readInput()).toTable("output");
+    try {
+      query.processAllAvailable();
+      runSql(
+          "ALTER TABLE output RENAME TO renamed",
+          "CACHE TABLE renamed",
+          "INSERT INTO input VALUES (4, 'd')");
+      query.processAllAvailable();
+    } finally {
+      query.stop();
+    }
+
+    assertThat(queryRows("SELECT id FROM renamed")).containsExactlyInAnyOrder("1", "2", "3", "4");
+  }
+
+  @Test
   void keepsBothTablesOfARunningStream() throws Exception {
     StreamingQuery query = createWriter(readInput()).toTable("output");
     try {

@@ -80,6 +80,10 @@ final class ResolveChangeFeeds extends Rule<LogicalPlan> {
                 CaseInsensitiveStringMap.empty(),
                 unresolved.isStreaming()));
     if (findVersion(EliminateSubqueryAliases.apply(resolved)).isEmpty()) {
+      checkArgument(
+          !resolved.exists(child -> findVersion(child).isPresent()),
+          "%s is a view, which has no change feed; set readChangeFeed on its table",
+          unresolved.tableName());
       return node;
     }
     checkArgument(

@@ -2,6 +2,7 @@ package io.tablelog.spark.extension;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.tablelog.spark.read.FeedTable;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
 import java.util.Comparator;
@@ -16,7 +17,8 @@ import scala.runtime.BoxedUnit;
 
 /**
  * Spark loads one version for each name in a query, but a table has several names: its namespace is
- * case-insensitive, and catalogs may share a warehouse. This rule moves all to the newest version.
+ * case-insensitive, and catalogs may share a warehouse. This rule moves all to the newest version,
+ * and with them the table's change feeds that have no end.
  */
 final class UnifyTableVersions extends Rule<LogicalPlan> {
   @Override
@@ -46,16 +48,26 @@ final class UnifyTableVersions extends Rule<LogicalPlan> {
   }
 
   private static boolean readsHead(DataSourceV2Relation relation) {
-    return VersionedTable.findHeadVersion(relation).isPresent();
+    return VersionedTable.findHeadVersion(relation).isPresent() || isFeed(relation);
+  }
+
+  private static boolean isFeed(DataSourceV2Relation relation) {
+    return FeedTable.findHeadVersion(relation).isPresent();
   }
 
   private static TableVersion getVersion(DataSourceV2Relation relation) {
-    return ((VersionedTable) relation.table()).getTableVersion();
+    return FeedTable.findHeadVersion(relation)
+        .orElseGet(() -> ((VersionedTable) relation.table()).getTableVersion());
   }
 
   private static LogicalPlan copyVersion(
       DataSourceV2Relation relation, DataSourceV2Relation newest) {
-    if (relation.name().equals(newest.name()) || relation.table().equals(newest.table())) {
+    if (isFeed(relation)) {
+      return FeedTable.extendRelation(relation, getVersion(newest).snapshot());
+    }
+    if (isFeed(newest)
+        ? getVersion(relation).snapshot().getVersion() == getVersion(newest).snapshot().getVersion()
+        : relation.name().equals(newest.name()) || relation.table().equals(newest.table())) {
       return relation;
     }
     checkState(

@@ -25,6 +25,7 @@ import io.tablelog.spark.convert.RowCondition;
 import io.tablelog.spark.option.OptionSpec;
 import io.tablelog.spark.procedure.SqlProcedure.Arguments;
 import io.tablelog.spark.procedure.SqlProcedure.Result;
+import io.tablelog.spark.read.ReadVersions;
 import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.Warehouse;
@@ -100,7 +101,7 @@ public final class Procedures {
 
   /** Returns a procedure that passes its table's name to {@code onTableChange} after each call. */
   public static UnboundProcedure loadProcedure(
-      String name, Warehouse warehouse, Consumer<String> onTableChange) {
+      String name, String catalogName, Warehouse warehouse, Consumer<String> onTableChange) {
     return PROCEDURES.stream()
         .filter(procedure -> procedure.name().equalsIgnoreCase(name))
         .findFirst()
@@ -108,7 +109,7 @@ public final class Procedures {
             () ->
                 new IllegalArgumentException(
                     "Unknown procedure " + name + "; expected one of " + listNames()))
-        .attachWarehouse(warehouse, onTableChange);
+        .attachWarehouse(catalogName, warehouse, onTableChange);
   }
 
   private static Result mergeRows(Warehouse warehouse, Arguments arguments) {
@@ -194,6 +195,7 @@ public final class Procedures {
   }
 
   private static Result importFiles(Warehouse warehouse, Arguments arguments) {
+    ReadVersions.checkNoDeclaredRead("import");
     String tableName = arguments.getText("table");
     String location = arguments.getText("location");
     FileStores stores = warehouse.getStorage().getStores();

@@ -3,9 +3,11 @@ package io.tablelog.spark.procedure;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.collect.ObjectArrays;
+import io.tablelog.core.service.TableNames;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.spark.option.OptionSet;
 import io.tablelog.spark.option.OptionSpec;
+import io.tablelog.spark.session.Identifiers;
 import io.tablelog.spark.session.Warehouse;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -15,6 +17,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.connector.catalog.procedures.BoundProcedure;
@@ -105,14 +108,19 @@ record SqlProcedure(
     return ObjectArrays.concat(parameters, batch, ProcedureParameter.class);
   }
 
-  UnboundProcedure attachWarehouse(Warehouse warehouse, Consumer<String> onTableChange) {
+  UnboundProcedure attachWarehouse(
+      String catalogName, Warehouse warehouse, Consumer<String> onTableChange) {
     return new Attached(
         name,
         description,
         parameters,
         arguments -> {
+          String tableName = arguments.getText("table");
+          if (TableNames.isValid(tableName)) {
+            Identifiers.checkUnqualifiedName(SparkSession.active(), catalogName, tableName);
+          }
           Result result = body.apply(warehouse, arguments);
-          onTableChange.accept(arguments.getText("table"));
+          onTableChange.accept(tableName);
           return result;
         });
   }

@@ -44,6 +44,9 @@ record AppendContent(TableVersion plannedVersion, StreamOptions options) impleme
         context.table().readChanges(afterVersion, throughVersion, Predicates.alwaysTrue())) {
       if (readsCommit(change.entry())) {
         files.addAll(listFilesWithNewRows(change));
+      } else if (StreamOptions.mayMixAppends(change.entry())
+          && !listFilesWithNewRows(change).isEmpty()) {
+        throw createCatchUpError(change.entry());
       }
     }
     return planFiles(context, files, throughVersion);
@@ -102,6 +105,9 @@ record AppendContent(TableVersion plannedVersion, StreamOptions options) impleme
   /** Returns whether the stream delivers the files that {@code entry} adds. */
   private boolean readsCommit(HistoryEntry entry) {
     StreamOptions.CommitAction action = options.chooseAction(entry);
+    if (action == StreamOptions.CommitAction.FAIL && StreamOptions.mayMixAppends(entry)) {
+      throw createCatchUpError(entry);
+    }
     checkState(
         action != StreamOptions.CommitAction.FAIL,
         "Version %s of table %s (%s) changes or deletes rows, which a stream of appends cannot represent; set skip-change-commits=true to ignore such commits, or readChangeFeed=true to read their changes",
@@ -109,5 +115,11 @@ record AppendContent(TableVersion plannedVersion, StreamOptions options) impleme
         plannedVersion.table().getName(),
         entry.operation());
     return action == StreamOptions.CommitAction.READ;
+  }
+
+  private IllegalStateException createCatchUpError(HistoryEntry entry) {
+    return new IllegalStateException(
+        "Version %d of table %s is a migration's catch-up that adds and removes files, so a stream of appends cannot tell appended rows from rewritten ones. Set ignore-changes=true to read the rows of all added files, or readChangeFeed=true with a new checkpoint to read the changes"
+            .formatted(entry.version(), plannedVersion.table().getName()));
   }
 }

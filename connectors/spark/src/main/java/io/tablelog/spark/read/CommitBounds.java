@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.Table;
+import io.tablelog.client.TablePredecessors;
 import io.tablelog.spark.option.OptionSpec;
 import java.time.Instant;
 import org.apache.spark.sql.catalyst.util.DateTimeUtils;
@@ -26,25 +27,30 @@ final class CommitBounds {
     return OptionSpec.of(name, "a date or a timestamp", CommitBounds::parseTimestamp);
   }
 
+  /**
+   * A reader that starts in a dropped predecessor would get neither its last commits nor its drop.
+   */
   long resolveStart(long startingVersion) {
-    return Math.max(startingVersion - 1, creation.version());
-  }
-
-  /** A reader that has the rows of a dropped predecessor would never get their deletes. */
-  long resolveFeedStart(long startingVersion) {
     checkArgument(
         startingVersion <= 1 || startingVersion >= creation.version(),
         "starting-version=%s belongs to a dropped table; table %s begins at version %s",
         startingVersion,
         table.getName(),
         creation.version());
-    return resolveStart(startingVersion);
+    return Math.max(startingVersion - 1, creation.version());
   }
 
   long findVersionBefore(Instant time) {
-    return creation.timestamp().isBefore(time)
-        ? table.getSnapshotAt(time.minusNanos(1)).getVersion()
-        : creation.version();
+    if (creation.timestamp().isBefore(time)) {
+      return table.getSnapshotAt(time.minusNanos(1)).getVersion();
+    }
+    checkArgument(
+        !TablePredecessors.hadPredecessorAt(table, creation, time.minusNanos(1)),
+        "The starting time %s belongs to a dropped table; table %s begins at version %s. Discard the former table's rows, and set starting-version=0",
+        time,
+        table.getName(),
+        creation.version());
+    return creation.version();
   }
 
   private static Instant parseTimestamp(String text) {

@@ -16,8 +16,9 @@ import java.util.Optional;
  *
  * @param table also reaches the versions before an undrop
  * @param end the last version, which supplies the columns
+ * @param endsAtHead whether the options name no end
  */
-record FeedRange(Table table, long afterVersion, Snapshot end) {
+record FeedRange(Table table, long afterVersion, Snapshot end, boolean endsAtHead) {
   private static final OptionSpec<Long> STARTING_VERSION = OptionSpec.ofLong("starting-version", 0);
   private static final OptionSpec<Long> ENDING_VERSION = OptionSpec.ofLong("ending-version", 1);
   private static final OptionSpec<Instant> STARTING_TIMESTAMP =
@@ -55,7 +56,7 @@ record FeedRange(Table table, long afterVersion, Snapshot end) {
     CommitBounds bounds = new CommitBounds(table, end.getVersion());
     long afterVersion =
         startingVersion
-            .map(bounds::resolveFeedStart)
+            .map(bounds::resolveStart)
             .orElseGet(() -> bounds.findVersionBefore(startingTime.orElseThrow()));
     checkArgument(
         afterVersion <= end.getVersion(),
@@ -63,6 +64,6 @@ record FeedRange(Table table, long afterVersion, Snapshot end) {
         table.getName(),
         afterVersion + 1,
         end.getVersion());
-    return new FeedRange(table, afterVersion, end);
+    return new FeedRange(table, afterVersion, end, endingVersion.isEmpty() && endingTime.isEmpty());
   }
 }

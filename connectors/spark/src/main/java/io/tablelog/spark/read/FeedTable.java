@@ -1,9 +1,11 @@
 package io.tablelog.spark.read;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 import static java.util.Objects.requireNonNull;
 
+import io.tablelog.client.Snapshot;
 import io.tablelog.core.schema.Field;
 import io.tablelog.jobs.feed.ChangeFeed;
 import io.tablelog.spark.convert.SparkSchemas;
@@ -12,7 +14,9 @@ import io.tablelog.spark.session.TableVersion;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.connector.catalog.Column;
 import org.apache.spark.sql.connector.catalog.SupportsRead;
 import org.apache.spark.sql.connector.catalog.TableCapability;
@@ -23,13 +27,14 @@ import org.apache.spark.sql.connector.read.Scan;
 import org.apache.spark.sql.connector.read.ScanBuilder;
 import org.apache.spark.sql.connector.read.SupportsPushDownRequiredColumns;
 import org.apache.spark.sql.connector.read.streaming.MicroBatchStream;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
 
-/** A table's change feed: a stream, or a range of commits that is fixed when it is resolved. */
+/** A table's change feed: a stream, or a range of commits. */
 public final class FeedTable implements SupportsRead {
   static final OptionSpec<Boolean> OPTION =
       OptionSpec.ofBoolean("readChangeFeed").withAliases("readChangeData");
@@ -78,6 +83,46 @@ public final class FeedTable implements SupportsRead {
         callInterruptibly(
             () -> FeedRange.resolveOptions(head.table(), options.asCaseSensitiveMap()));
     return new FeedTable(head.withSnapshot(range.end()), range);
+  }
+
+  /**
+   * Returns the last version of {@code node}, if that is a feed without an end, and so reads the
+   * head.
+   */
+  public static Optional<TableVersion> findHeadVersion(LogicalPlan node) {
+    return node instanceof DataSourceV2Relation relation
+            && relation.table() instanceof FeedTable feed
+            && feed.range != null
+            && feed.range.endsAtHead()
+        ? Optional.of(feed.version)
+        : Optional.empty();
+  }
+
+  /**
+   * Extends {@code relation}, which has a {@link #findHeadVersion}, to {@code end} if that is
+   * later.
+   */
+  public static LogicalPlan extendRelation(DataSourceV2Relation relation, Snapshot end) {
+    FeedTable feed = (FeedTable) relation.table();
+    FeedRange commits = requireNonNull(feed.range);
+    if (end.getVersion() <= commits.end().getVersion()) {
+      return relation;
+    }
+    checkState(
+        end.getDefinition().getSchema().equals(feed.version.getSchema()),
+        "The schema of table %s changed after its change feed was defined; define the feed again",
+        feed.version.table().getName());
+    // The snapshot may come from another catalog.
+    Snapshot ownEnd = callInterruptibly(() -> commits.table().getSnapshotAt(end.getVersion()));
+    return relation.copy(
+        new FeedTable(
+            feed.version.withSnapshot(ownEnd),
+            new FeedRange(commits.table(), commits.afterVersion(), ownEnd, /* endsAtHead= */ true)),
+        relation.output(),
+        relation.catalog(),
+        relation.identifier(),
+        relation.options(),
+        relation.timeTravelSpec());
   }
 
   @Override

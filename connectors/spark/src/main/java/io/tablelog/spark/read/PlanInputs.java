@@ -85,6 +85,9 @@ final class PlanInputs {
     } else if (node instanceof DataSourceV2Relation relation
         && relation.table() instanceof VersionedTable table) {
       addScan(table.getTableVersion(), Predicates.alwaysTrue(), false);
+    } else if (node instanceof DataSourceV2Relation) {
+      FeedTable.findHeadVersion(node)
+          .ifPresent(end -> addScan(end, Predicates.alwaysTrue(), false));
     } else if (node instanceof InMemoryRelation cached
         && visitedCaches.add(cached.cacheBuilder())) {
       addPlan(findOptimizedPlan(cached.cachedPlan()).orElse(cached.cacheBuilder().logicalPlan()));

@@ -1,5 +1,7 @@
 package io.tablelog.spark.read;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Maps;
 import io.tablelog.spark.option.OptionSet;
 import io.tablelog.spark.option.OptionSpec;
@@ -24,6 +26,21 @@ public final class ReadVersions {
   public static final String SETTING = "spark.tablelog.read-version";
 
   private ReadVersions() {}
+
+  /**
+   * Refuses {@code operation}, whose commit can validate no read, while the session declares one.
+   */
+  public static void checkNoDeclaredRead(String operation) {
+    findReadVersion(Map.of())
+        .ifPresent(
+            version ->
+                checkArgument(
+                    version == NONE,
+                    "An %s cannot validate %s=%s; unset it, or insert the files' rows with a statement instead",
+                    operation,
+                    SETTING,
+                    version));
+  }
 
   /** Returns the declaration of {@code options}, or else of the session. */
   static Optional<Long> findReadVersion(Map<String, String> options) {

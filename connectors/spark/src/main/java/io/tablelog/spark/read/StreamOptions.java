@@ -112,10 +112,9 @@ final class StreamOptions {
     } else if (version.get().equals(LATEST)) {
       return Optional.of(head.getVersion());
     }
-    CommitBounds bounds = new CommitBounds(table, head.getVersion());
     return version
         .map(Long::parseLong)
-        .map(isEnabled(FeedTable.OPTION) ? bounds::resolveFeedStart : bounds::resolveStart);
+        .map(new CommitBounds(table, head.getVersion())::resolveStart);
   }
 
   Optional<Instant> findStartTime() {
@@ -155,7 +154,7 @@ final class StreamOptions {
     }
     boolean changesRows =
         entry.kind() == HistoryEntry.Kind.RESTORE || entry.removed().fileCount() > 0;
-    if (!changesRows) {
+    if (!changesRows || (mayMixAppends(entry) && isEnabled(READ_REWRITES))) {
       return CommitAction.READ;
     }
     if (isEnabled(SKIP_CHANGE_COMMITS)
@@ -163,6 +162,14 @@ final class StreamOptions {
       return CommitAction.SKIP;
     }
     return isEnabled(READ_REWRITES) ? CommitAction.READ : CommitAction.FAIL;
+  }
+
+  /**
+   * A migration's catch-up combines the source's appends, compactions and row changes in one
+   * commit.
+   */
+  static boolean mayMixAppends(HistoryEntry entry) {
+    return entry.kind() == HistoryEntry.Kind.IMPORT && entry.added().fileCount() > 0;
   }
 
   private boolean isEnabled(OptionSpec<Boolean> option) {

@@ -17,6 +17,7 @@ import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.engine.RowChange;
 import io.tablelog.spark.engine.SparkStatement;
 import io.tablelog.spark.engine.TargetDependencies;
+import io.tablelog.spark.read.FeedTable;
 import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
@@ -219,6 +220,9 @@ public final class StatementRunner implements StatementFactory {
   }
 
   private LogicalPlan pinRelation(LogicalPlan node, Snapshot snapshot) {
+    if (FeedTable.findHeadVersion(node).filter(end -> end.readsHeadOf(target)).isPresent()) {
+      return FeedTable.extendRelation((DataSourceV2Relation) node, snapshot);
+    }
     if (node instanceof DataSourceV2Relation relation
         && relation.table() instanceof VersionedTable table) {
       TableVersion version = table.getTableVersion();

@@ -113,6 +113,13 @@ final class ForeachBatchRetries {
     }
   }
 
+  /** Returns false if no micro-batch before the running one has written with a batch id. */
+  static boolean mayHaveEarlierWrites(StreamExecution query) {
+    return FILE.readContent(query)
+        .filter(start -> start.firstEpoch() >= MicroBatch.of(query).epoch())
+        .isEmpty();
+  }
+
   /** Returns whether all attempts of {@code batch} have used its source id. */
   private static boolean recordSourceIdStart(StreamExecution query, MicroBatch batch) {
     SourceIdStart start = STARTS.get(query, unused -> loadSourceIdStart(query, batch));

@@ -139,6 +139,12 @@ record MicroBatch(
     return planningTime.minus(MAX_CLOCK_SKEW);
   }
 
+  /** Returns whether the source id or the writer id of {@code batch} names this query. */
+  boolean namesQuery(BatchId batch) {
+    return batch.sourceId().startsWith(queryId + SEPARATOR)
+        || batch.writerId().equals(getQueryWriterId());
+  }
+
   /** Returns whether the source id of {@code batch} shows that another stream committed it. */
   boolean namesOtherQuery(BatchId batch) {
     // The first release, whose source ids name no query, never used the default writer id.

@@ -22,8 +22,10 @@ import io.tablelog.spark.option.OptionSpec;
 import io.tablelog.spark.option.OptionValues;
 import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.session.CachedTables;
+import io.tablelog.spark.session.Identifiers;
 import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableVersion;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -197,6 +199,12 @@ final class MicroBatchWrite implements StreamingWrite {
         Identifier.of(
             new String[] {CharMatcher.is('`').trimFrom(nameParts.get(1))},
             TableNames.getSimpleName(table.getName())));
+    // A snapshot includes the handle's own commit, and so has the name that the table had then.
+    String currentName =
+        callInterruptibly(() -> table.getSnapshot(Duration.ofDays(1))).getTableName();
+    if (!currentName.equals(table.getName())) {
+      CachedTables.refreshTable(nameParts.get(0), Identifiers.fromName(currentName));
+    }
   }
 
   private Committed finishWrite(StartedWrite write, WriterCommitMessage[] messages) {

@@ -63,6 +63,13 @@ final class ReplayChecks {
 
   /** Must precede each write that no attempt has committed. It does nothing outside a stream. */
   static void checkNewWrite(Table table, Optional<BatchId> batch) {
+    StreamingQueries.findCurrentQuery()
+        .filter(query -> batch.isPresent() && StreamingQueries.usesForeachBatch(query))
+        .ifPresent(
+            query ->
+                runInterruptibly(
+                    () ->
+                        FunctionWriters.of(query).checkWriter(query, table, batch.orElseThrow())));
     checkNewWrite(table.getCatalog(), table.getName(), table.getReference(), batch);
   }
 
@@ -235,6 +242,25 @@ final class ReplayChecks {
   /** Records that the function reads {@code table}, which has no single original version. */
   void recordAmbiguousVersion(Table table) {
     ambiguousTables.add(getLocation(table));
+  }
+
+  /**
+   * Throws, unless the user has accepted that {@code table} has no batch from {@code firstNumber}
+   * up to {@code batch}.
+   */
+  void refuseGap(Table table, BatchId batch, long firstNumber) {
+    if (!acceptsInexactReplay) {
+      throw new IllegalStateException(
+          "Table %s was promoted from a replica, and lacks the batches %d to %d of writerId=%s, which precede micro-batch %s. If the promotion lost them, rewind the checkpoint to the first. If the function never wrote them, set %s=%s in the session and restart the query"
+              .formatted(
+                  table.getName(),
+                  firstNumber,
+                  batch.batchNumber() - 1,
+                  batch.writerId(),
+                  microBatchName,
+                  ACCEPT_SETTING,
+                  microBatchName));
+    }
   }
 
   /** Throws, unless the user has accepted an inexact replay of this micro-batch. */

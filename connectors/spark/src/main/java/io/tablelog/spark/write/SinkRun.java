@@ -68,6 +68,10 @@ public final class SinkRun {
       }
     }
     boolean hasWriterId = stored.isPresent() || chain.size() > 1;
+    boolean isPromoted = table.getIdentity().isPromoted();
+    if (isPromoted) {
+      RewoundState.checkNoLaterVersion(query);
+    }
     Optional<SinkWriter> formerWriter = Optional.empty();
     // The complete mode replaces all rows, so a new checkpoint cannot add its input twice.
     boolean startsAppending =
@@ -90,6 +94,15 @@ public final class SinkRun {
           SinkWriter.loadWriter(
               table,
               new SinkCheckpoint(requestedId.orElse(DefaultStream.WRITER_ID), batch.epoch()));
+    } else if (isPromoted) {
+      long nextEpoch = writer.findNextEpochAfterPromotion(batch);
+      checkState(
+          nextEpoch >= batch.epoch(),
+          "Table %s lacks the micro-batches %s to %s, which the checkpoint records as written, because it was promoted from a replica without them. Rewind the checkpoint to micro-batch %s, or set a new writer-id to continue without those rows",
+          table.getName(),
+          nextEpoch,
+          batch.epoch() - 1,
+          nextEpoch);
     }
     Optional<Committed> duplicate = resumeWriter(writer, batch, operation);
     if (!hasWriterId && batch.replayed() && writer.lastBatch().isEmpty()) {

@@ -35,6 +35,28 @@ record SinkWriter(Table table, SinkCheckpoint start, Optional<CommittedBatch> la
     return lastBatch.map(commit -> commit.batch().batchNumber() + 1).orElse(start.firstEpoch());
   }
 
+  /**
+   * Like {@link #getNextEpoch}, but a promotion may also have lost the micro-batches that the query
+   * of {@code batch} committed under earlier writer ids, and their fence.
+   */
+  long findNextEpochAfterPromotion(MicroBatch batch) {
+    if (lastBatch.isPresent() || start.firstEpoch() == 0) {
+      return getNextEpoch();
+    }
+    long nextEpoch =
+        table.listWriterIds("").stream()
+            .flatMap(writerId -> table.findLastBatch(writerId).stream())
+            .filter(commit -> batch.namesQuery(commit.batch()))
+            .mapToLong(
+                commit ->
+                    WriterFence.parseFence(commit)
+                        .map(fence -> fence.successor().firstEpoch())
+                        .orElse(commit.batch().batchNumber() + 1))
+            .max()
+            .orElse(0);
+    return Math.min(nextEpoch, start.firstEpoch());
+  }
+
   Optional<WriterFence> findFence() {
     return lastBatch.flatMap(WriterFence::parseFence);
   }
