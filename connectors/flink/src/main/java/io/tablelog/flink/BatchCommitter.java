@@ -1,5 +1,6 @@
 package io.tablelog.flink;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static io.tablelog.flink.JobFailures.createPermanentFailure;
 
 import com.google.common.hash.Hashing;
@@ -113,6 +114,7 @@ final class BatchCommitter implements Committer<PendingBatch> {
       checkPredecessor(id);
       if (loadTable().findBatch(id).isEmpty()) {
         checkNotUndone(batch);
+        checkAligned(batch);
       }
     }
     Committed committed =
@@ -135,6 +137,17 @@ final class BatchCommitter implements Committer<PendingBatch> {
     if (!settings.allowsUndoneBatches() && !isOfThisSubmission(batch)) {
       new StateRecovery(loadTable(), settings, submissionId).checkNotUndone(batch.id());
     }
+  }
+
+  /** Later releases store {@link SinkState#UNALIGNED} instead of such a batch. */
+  private void checkAligned(PendingBatch batch) {
+    Set<Long> leaseIds = batch.content().collectUsedLeaseIds();
+    checkArgument(
+        settings.assumesAlignedState()
+            || loadTable().getLeases().stream()
+                .noneMatch(lease -> leaseIds.contains(lease.id()) && RunId.hasUnmarkedState(lease)),
+        "The release that stored it did not record whether its job had execution.checkpointing.interval. If it had, set assume-aligned-state"
+            + " (setAssumeAlignedState). Otherwise the batch may hold rows that the sources emit again, so start from where that run started");
   }
 
   private boolean isOfThisSubmission(PendingBatch batch) {

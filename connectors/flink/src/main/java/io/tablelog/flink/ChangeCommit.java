@@ -77,14 +77,18 @@ record ChangeCommit(
     long byteCount =
         chunks.stream()
             .mapToLong(
-                chunk ->
-                    chunk.getByteCount() + chunk.getLiveRowCount() * CHANGE_OVERHEAD_BYTE_COUNT)
+                chunk -> estimateHeapByteCount(chunk.getByteCount(), chunk.getLiveRowCount()))
             .sum();
     if (byteCount <= shardByteCount && validator.reads().isEmpty()) {
       ChangeBatch changes =
           ChangeBatchParts.concatBatches(
               Transfers.runOnThreads(chunks, READ_THREAD_COUNT, readChanges));
-      return KeyedTable.of(table, environment).commitBatch(changes, id, previous);
+      try {
+        return KeyedTable.of(table, environment).commitBatch(changes, id, previous);
+      } catch (IllegalArgumentException e) {
+        // Shards have no limit on partitions, and repeat any other refusal.
+        LOG.info("The sequencer has refused {}, so this task applies it", id, e);
+      }
     }
     try (FileStores fileStores = new FileStores(environment);
         SpilledShards shards =
@@ -100,6 +104,10 @@ record ChangeCommit(
             .commitBatch(id, previous, validateReads);
       }
     }
+  }
+
+  static long estimateHeapByteCount(long valueByteCount, long changeCount) {
+    return valueByteCount + changeCount * CHANGE_OVERHEAD_BYTE_COUNT;
   }
 
   private ChangeBatch readChunk(DataFile chunk) {

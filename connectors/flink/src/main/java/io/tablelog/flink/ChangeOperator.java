@@ -12,8 +12,13 @@ import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.ChainingStrategy;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
+import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
+import org.apache.flink.streaming.api.transformations.OneInputTransformation;
+import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 import org.apache.flink.streaming.api.transformations.PhysicalTransformation;
+import org.apache.flink.streaming.api.transformations.SideOutputTransformation;
 import org.apache.flink.streaming.api.transformations.UnionTransformation;
+import org.apache.flink.streaming.runtime.partitioner.ForwardPartitioner;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.table.connector.RuntimeConverter;
 import org.apache.flink.table.connector.sink.DynamicTableSink.DataStructureConverter;
@@ -60,15 +65,43 @@ abstract class ChangeOperator<T> extends AbstractStreamOperator<Row>
           .reduce((first, second) -> first.union(second))
           .orElseThrow();
     }
+    // In batch mode, Flink sorts the input of a KeyedStream's operator, and may rescale an
+    // unspecified edge. Either would reorder the changes of a key.
     DataStream<Row> batches =
-        rows.transform("Tablelog changes", WriterSelector.RECORD_TYPE, createOperator.get());
+        new DataStream<>(
+                rows.getExecutionEnvironment(),
+                input instanceof PartitionTransformation
+                    ? input
+                    : new PartitionTransformation<>(input, new ForwardPartitioner<>()))
+            .transform("Tablelog changes", WriterSelector.RECORD_TYPE, createOperator.get());
     var operator = (PhysicalTransformation<Row>) batches.getTransformation();
-    operator.setParallelism(input.getParallelism(), input.isParallelismConfigured());
+    copyInputParallelism(operator);
     operator.setChainingStrategy(ChainingStrategy.ALWAYS);
     if (uid != null) {
       operator.setUid(uid);
     }
     return batches;
+  }
+
+  /** Flink replaces the default parallelism of a sink's operators with that of the sink. */
+  static void restoreParallelism(JobInput input) {
+    input
+        .streamNodes()
+        .filter(
+            node ->
+                node instanceof OneInputTransformation<?, ?> transformation
+                    && transformation.getOperatorFactory()
+                        instanceof SimpleOperatorFactory<?> factory
+                    && factory.getOperator() instanceof ChangeOperator)
+        .forEach(ChangeOperator::copyInputParallelism);
+  }
+
+  private static void copyInputParallelism(Transformation<?> operator) {
+    Transformation<?> input = operator.getInputs().get(0);
+    while (input instanceof PartitionTransformation || input instanceof SideOutputTransformation) {
+      input = input.getInputs().get(0);
+    }
+    operator.setParallelism(input.getParallelism(), input.isParallelismConfigured());
   }
 
   @Override

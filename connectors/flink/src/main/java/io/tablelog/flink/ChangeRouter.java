@@ -19,6 +19,8 @@ import org.apache.flink.types.RowKind;
 /**
  * Buffers the changes of one subtask, and sends each to the writer that its key selects. A change
  * is a row with the table's columns, its {@link RowKind}, and the set of the columns that it names.
+ * That set also has a bit for each struct member that the change lacks, at the member's field id
+ * plus the number of columns.
  */
 final class ChangeRouter {
   private static final int MAX_BATCH_BYTE_COUNT = 1 << 20;

@@ -12,6 +12,7 @@ import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.sequencer.ChangeBatch;
 import io.tablelog.sequencer.ChangeBatchBuilder;
+import io.tablelog.sequencer.ChangeBatchParts;
 import io.tablelog.storage.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -20,9 +21,11 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.flink.types.Row;
 import org.apache.flink.types.RowKind;
@@ -131,7 +134,7 @@ final class ChangeWriter implements BatchWriter {
     boolean isLate = !retractions.isEmpty() && !resolveRetraction(kind, row, originId);
     if (kind == RowKind.INSERT || kind == RowKind.UPDATE_AFTER) {
       checkRequiredColumns(namedColumns);
-      builder.addUpsert(row, namedColumns);
+      addUpsert(row, namedColumns);
     } else if (kind == RowKind.DELETE && !defersDeletes) {
       builder.addDelete(row);
     } else if (!isLate) {
@@ -139,6 +142,20 @@ final class ChangeWriter implements BatchWriter {
           extractKey(row),
           new Retraction(retainAddress(row), originId, kind == RowKind.UPDATE_BEFORE));
     }
+  }
+
+  private void addUpsert(@Nullable Object[] row, BitSet namedColumns) {
+    int columnCount = columns.size();
+    if (namedColumns.length() <= columnCount) {
+      builder.addUpsert(row, namedColumns);
+      return;
+    }
+    Set<Integer> omittedMemberIds =
+        namedColumns.get(columnCount, namedColumns.length()).stream()
+            .boxed()
+            .collect(Collectors.toSet());
+    ChangeBatchParts.addPartialUpsert(
+        builder, row, namedColumns.get(0, columnCount), omittedMemberIds);
   }
 
   /**

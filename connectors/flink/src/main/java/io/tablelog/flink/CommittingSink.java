@@ -157,7 +157,7 @@ final class CommittingSink extends TablelogSink
     hasPeriodicCheckpoints =
         !isBatchMode
             && results.getExecutionEnvironment().getCheckpointConfig().isCheckpointingEnabled();
-    inspectInput(new JobInput(results.getTransformation()));
+    inspectInput(results);
     if (!hasPeriodicCheckpoints && settings.writerId() == null) {
       // The table would take this run's random writer id for a name that a rerun repeats.
       TableProperties.checkBatchIdOptional(
@@ -191,11 +191,17 @@ final class CommittingSink extends TablelogSink
         .global();
   }
 
-  private void inspectInput(JobInput input) {
-    if (settings.upserts()) {
-      SubmissionChecks.checkChangelog(input, settings, /* isSql= */ receivesBatches);
+  private void inspectInput(DataStream<?> results) {
+    JobInput input = new JobInput(results.getTransformation());
+    ChangeOperator.restoreParallelism(input);
+    if (settings.upserts() && settings.hasSequenceColumn()) {
+      SubmissionChecks.checkSequenceColumn(input, settings);
+    } else if (settings.upserts() && !receivesBatches) {
+      SubmissionChecks.checkChangelogOrder(results, settings);
+      // In batch mode, Flink may rebalance between any operators that are not chained.
       checksKeyOrigins =
-          !receivesBatches && !settings.hasSequenceColumn() && input.rebalancesOutput();
+          input.rebalancesOutput()
+              || (isBatchMode && !results.getExecutionEnvironment().isChainingEnabled());
     }
     if (settings.upserts() || input.hasTableChangelog()) {
       // An unaligned barrier could separate the old rows of an update or a commit from its new

@@ -8,9 +8,12 @@ import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.operators.InputFormatOperatorFactory;
 import org.apache.flink.streaming.api.transformations.LegacySourceTransformation;
+import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 import org.apache.flink.streaming.api.transformations.PhysicalTransformation;
+import org.apache.flink.streaming.api.transformations.ReduceTransformation;
 import org.apache.flink.streaming.api.transformations.SourceTransformation;
+import org.apache.flink.streaming.api.transformations.TwoInputTransformation;
 import org.apache.flink.streaming.api.transformations.UnionTransformation;
 import org.apache.flink.streaming.api.transformations.WithBoundedness;
 import org.apache.flink.streaming.runtime.partitioner.CustomPartitionerWrapper;
@@ -21,7 +24,7 @@ import org.apache.flink.streaming.runtime.partitioner.ShufflePartitioner;
 
 /** The part of a job's graph that produces the rows of {@code output}. */
 record JobInput(Transformation<?> output) {
-  private Stream<Transformation<?>> streamNodes() {
+  Stream<Transformation<?>> streamNodes() {
     return Streams.stream(
         Traverser.<Transformation<?>>forGraph(Transformation::getInputs).breadthFirst(output));
   }
@@ -74,6 +77,20 @@ record JobInput(Transformation<?> output) {
     return streamNodes()
         .flatMap(JobInput::streamRebalancedInputs)
         .anyMatch(input -> new JobInput(input).hasTableChangelog());
+  }
+
+  /** Returns whether a keyed operator receives rows that derive from a table's changelog. */
+  boolean hasKeyedOperatorOnTableChangelog() {
+    return streamNodes()
+        .filter(JobInput::isKeyedOperator)
+        .anyMatch(node -> new JobInput(node).hasTableChangelog());
+  }
+
+  private static boolean isKeyedOperator(Transformation<?> node) {
+    return node instanceof ReduceTransformation
+        || (node instanceof OneInputTransformation<?, ?> one && one.getStateKeySelector() != null)
+        || (node instanceof TwoInputTransformation<?, ?, ?> two
+            && two.getStateKeySelector1() != null);
   }
 
   /** Returns whether any rows are rebalanced after their last exchange by key. */

@@ -54,15 +54,32 @@ final class RowConverter {
     return convertStruct(columns, row);
   }
 
-  /** Converts a row of any kind, whose columns may all be null, and sets {@code namedColumns}. */
+  /**
+   * Converts a row of any kind, whose columns may all be null, and sets {@code namedColumns} as
+   * {@link ChangeRouter} describes.
+   */
   @Nullable Object[] convertChange(Row row, BitSet namedColumns) {
     @Nullable Object[] values = matchFields(columns, row, namedColumns::set);
     for (int index = 0; index < values.length; index++) {
-      if (values[index] != null) {
-        values[index] = convertValue(columns.get(index), values[index]);
+      Object value = values[index];
+      if (value != null) {
+        values[index] = convertValue(columns.get(index), value);
+        markOmittedMembers(columns.get(index), value, namedColumns);
       }
     }
     return values;
+  }
+
+  private void markOmittedMembers(Field field, @Nullable Object value, BitSet namedColumns) {
+    if (field.type() instanceof StructType struct && value instanceof Row row) {
+      BitSet namedMembers = new BitSet();
+      @Nullable Object[] members = matchFields(struct.fields(), row, namedMembers::set);
+      for (int index = 0; index < members.length; index++) {
+        Field member = struct.fields().get(index);
+        namedColumns.set(columns.size() + member.id(), !namedMembers.get(index));
+        markOmittedMembers(member, members[index], namedColumns);
+      }
+    }
   }
 
   private static @Nullable Object[] matchFields(

@@ -28,6 +28,11 @@ record RunId(String text) {
     return "flink job " + text;
   }
 
+  /** Returns whether one of the first two releases, whose ids had no writer operator, opened it. */
+  static boolean hasUnmarkedState(LeaseInfo lease) {
+    return lease.owner().matches("flink( job [^/]+/[^/]+)?");
+  }
+
   boolean ownsLease(LeaseInfo lease) {
     return lease.owner().startsWith(formatLeaseOwner());
   }

@@ -28,6 +28,7 @@ record SinkSettings(
     boolean allowsNonRestoredState,
     boolean allowsUndoneBatches,
     boolean allowsIgnoredChanges,
+    boolean assumesAlignedState,
     boolean upserts)
     implements Serializable {
   SinkSettings withWriterId(String newWriterId) {
@@ -43,6 +44,7 @@ record SinkSettings(
         allowsNonRestoredState,
         allowsUndoneBatches,
         allowsIgnoredChanges,
+        assumesAlignedState,
         upserts);
   }
 

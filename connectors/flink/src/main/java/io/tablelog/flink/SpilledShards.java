@@ -1,5 +1,6 @@
 package io.tablelog.flink;
 
+import com.google.common.collect.Lists;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
@@ -21,6 +22,8 @@ import java.util.TreeMap;
 
 /** The shards of a large change batch, in temporary files. Their tasks run in succession. */
 final class SpilledShards implements ShardedCommit.Shards, AutoCloseable {
+  private static final int READ_THREAD_COUNT = 8;
+
   private final ScratchDirectory scratch =
       new ScratchDirectory(WriterOptions.DEFAULT.temporaryDirectory());
   private final Map<Integer, List<Path>> pathsByShard = new TreeMap<>();
@@ -37,7 +40,10 @@ final class SpilledShards implements ShardedCommit.Shards, AutoCloseable {
   /** Appends {@code changes} to the shards of their keys. */
   void addChanges(ChangeBatch changes) {
     try {
-      for (var shard : ChangeBatchParts.splitByKey(changes, maxShardCount).entrySet()) {
+      for (var shard :
+          ChangeBatchParts.splitByKey(
+                  ChangeBatchParts.omitSupersededChanges(changes), maxShardCount)
+              .entrySet()) {
         List<Path> paths =
             pathsByShard.computeIfAbsent(shard.getKey(), unused -> new ArrayList<>());
         Path path = scratch.getPath().resolve(shard.getKey() + "-" + paths.size());
@@ -62,12 +68,30 @@ final class SpilledShards implements ShardedCommit.Shards, AutoCloseable {
         .toList();
   }
 
+  /** The changes of a hot key are all in one shard, so they are reduced while it is read. */
   private ChangeShard readShard(List<Path> paths) {
-    List<ChangeBatch> parts =
-        Transfers.runOnThreads(
-            paths, Runtime.getRuntime().availableProcessors(), SpilledShards::readPart);
+    List<ChangeBatch> parts = new ArrayList<>();
+    long unreducedByteCount = 0;
+    for (List<Path> group : Lists.partition(paths, READ_THREAD_COUNT)) {
+      for (ChangeBatch part :
+          Transfers.runOnThreads(group, READ_THREAD_COUNT, SpilledShards::readPart)) {
+        if (unreducedByteCount > ChangeCommit.DEFAULT_SHARD_BYTE_COUNT) {
+          ChangeBatch reduced =
+              ChangeBatchParts.omitSupersededChanges(ChangeBatchParts.concatBatches(parts));
+          parts = new ArrayList<>(List.of(reduced));
+          unreducedByteCount = 0;
+        }
+        parts.add(part);
+        unreducedByteCount +=
+            ChangeCommit.estimateHeapByteCount(part.getByteCount(), part.getChangeCount());
+      }
+    }
     return new ChangeShard(
-        ChangeBatchParts.concatBatches(parts), store, fileStores, WriterOptions.DEFAULT);
+        ChangeBatchParts.concatBatches(parts),
+        store,
+        fileStores,
+        WriterOptions.DEFAULT,
+        /* limitsPartitions= */ false);
   }
 
   private static ChangeBatch readPart(Path path) {

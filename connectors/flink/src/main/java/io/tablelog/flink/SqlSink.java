@@ -3,12 +3,15 @@ package io.tablelog.flink;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.grpc.Context;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.StructType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamSink;
 import org.apache.flink.streaming.api.operators.ChainingStrategy;
@@ -23,6 +26,7 @@ import org.apache.flink.table.connector.sink.DynamicTableSink;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.types.DataType;
 import org.apache.flink.table.types.logical.DecimalType;
+import org.apache.flink.table.types.logical.LogicalType;
 import org.apache.flink.table.types.logical.RowType;
 import org.apache.flink.types.Row;
 import org.jspecify.annotations.Nullable;
@@ -80,10 +84,12 @@ final class SqlSink implements DynamicTableSink {
     if (settings.upserts()) {
       RowType type = (RowType) rowType.getLogicalType();
       BitSet namedColumns = findNamedColumns(context, type);
+      int columnCount = settings.definition().getSchema().getFields().size();
+      boolean namesAllFields =
+          namedColumns.cardinality() == columnCount && namedColumns.length() == columnCount;
       // The table may get further columns while a job with a column list runs.
       boolean defersDeletes =
-          context.getTargetColumns().orElse(new int[0][]).length > 0
-              || namedColumns.cardinality() < settings.definition().getSchema().getFields().size();
+          !namesAllFields || context.getTargetColumns().orElse(new int[0][]).length > 0;
       return (DataStreamSinkProvider)
           (provider, rows) ->
               addUpsertSink(
@@ -101,7 +107,7 @@ final class SqlSink implements DynamicTableSink {
     return (DataStreamSinkProvider) (provider, rows) -> addSink(provider, rows, batching);
   }
 
-  /** Returns the table's indexes of the statement's column list, or else of the SQL schema. */
+  /** Returns the statement's column list, or else the SQL schema, as in {@link ChangeRouter}. */
   private BitSet findNamedColumns(Context context, RowType type) {
     List<String> names = new ArrayList<>();
     for (int[] path : context.getTargetColumns().orElse(new int[0][])) {
@@ -110,11 +116,34 @@ final class SqlSink implements DynamicTableSink {
       names.add(name);
     }
     BitSet columns = new BitSet();
+    List<Field> fields = settings.definition().getSchema().getFields();
     FieldMatching.matchNames(
-        settings.definition().getSchema().getFields(),
+        fields,
         names.isEmpty() ? type.getFieldNames() : names,
-        (name, index) -> columns.set(index));
+        (name, index) -> {
+          columns.set(index);
+          forEachOmittedMember(
+              fields.get(index),
+              type.getTypeAt(type.getFieldIndex(name)),
+              member -> columns.set(fields.size() + member.id()));
+        });
     return columns;
+  }
+
+  private static void forEachOmittedMember(
+      Field field, LogicalType sqlType, Consumer<Field> action) {
+    if (field.type() instanceof StructType struct && sqlType instanceof RowType row) {
+      List<Field> omitted = new ArrayList<>(struct.fields());
+      FieldMatching.matchNames(
+          struct.fields(),
+          row.getFieldNames(),
+          (name, index) -> {
+            Field member = struct.fields().get(index);
+            omitted.remove(member);
+            forEachOmittedMember(member, row.getTypeAt(row.getFieldIndex(name)), action);
+          });
+      omitted.forEach(action);
+    }
   }
 
   /** The uid and the writer id of one of the job's sinks. */

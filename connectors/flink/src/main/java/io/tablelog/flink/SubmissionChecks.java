@@ -15,7 +15,7 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 /** Refuses, before a job starts, the Flink settings under which rows would be lost or doubled. */
 final class SubmissionChecks {
   static final String REBALANCE_REMEDY =
-      "Use keyBy instead of each rebalance or change of parallelism before the sink, or give the table a sequence column";
+      "Run the job in streaming mode, with keyBy instead of each rebalance or change of parallelism before the sink, or give the table a sequence column";
 
   private SubmissionChecks() {}
 
@@ -76,17 +76,25 @@ final class SubmissionChecks {
     };
   }
 
-  /** Refuses an input whose changes the upserts of {@code settings} would not reproduce. */
-  static void checkChangelog(JobInput input, SinkSettings settings, boolean isSql) {
-    if (!settings.hasSequenceColumn()) {
-      // Flink's planner orders the changelogs of SQL.
-      checkArgument(
-          isSql || !input.rebalancesTableChangelog(),
-          "The job rebalances the changelog of a Tablelog table before it upserts into %s, so an older change of a key could win. %s",
-          settings.connection(),
-          REBALANCE_REMEDY);
-      return;
-    }
+  /** Refuses a DataStream job that reorders a table's changelog. Flink's planner orders SQL's. */
+  static void checkChangelogOrder(DataStream<?> rows, SinkSettings settings) {
+    JobInput input = new JobInput(rows.getTransformation());
+    checkArgument(
+        !input.rebalancesTableChangelog(),
+        "The job rebalances the changelog of a Tablelog table before it upserts into %s, so an older change of a key could win. %s",
+        settings.connection(),
+        REBALANCE_REMEDY);
+    checkArgument(
+        !(isBatchMode(rows)
+            && rows.getExecutionEnvironment().getConfiguration().get(ExecutionOptions.SORT_INPUTS)
+            && input.hasKeyedOperatorOnTableChangelog()),
+        "In batch mode, Flink sorts the input of a keyed operator, which reorders the changelog of a Tablelog table before the job upserts into %s. Set %s=STREAMING",
+        settings.connection(),
+        ExecutionOptions.RUNTIME_MODE.key());
+  }
+
+  /** Refuses to upsert a table's changelog into a table that would ignore some of its changes. */
+  static void checkSequenceColumn(JobInput input, SinkSettings settings) {
     // With any other unbounded source, the result is no function of the tables' versions.
     long changelogCount =
         input.listTableSources().stream()

@@ -49,6 +49,7 @@ public abstract class TablelogSink implements Sink<Row> {
     private boolean allowsNonRestoredState;
     private boolean allowsUndoneBatches;
     private boolean allowsIgnoredChanges;
+    private boolean assumesAlignedState;
     private boolean upserts;
 
     private Builder(String warehouse, String tableName) {
@@ -141,6 +142,15 @@ public abstract class TablelogSink implements Sink<Row> {
     }
 
     /**
+     * Declares that the job which stored the restored state had periodic checkpoints. The state of
+     * the connector's first two releases does not record that, and doubles rows if it had none.
+     */
+    public Builder setAssumeAlignedState(boolean assumed) {
+      assumesAlignedState = assumed;
+      return this;
+    }
+
+    /**
      * Sets whether to apply the rows as a changelog to a table with a primary key. {@code INSERT}
      * and {@code UPDATE_AFTER} then upsert their key. {@code DELETE} deletes it, as does an {@code
      * UPDATE_BEFORE} without an after-image of the same key. By default, the sink appends.
@@ -186,6 +196,7 @@ public abstract class TablelogSink implements Sink<Row> {
             allowsNonRestoredState,
             allowsUndoneBatches,
             allowsIgnoredChanges,
+            assumesAlignedState,
             upserts);
       }
     }

@@ -63,6 +63,8 @@ public final class TablelogTableFactory
       ConfigOptions.key("allow-undone-batches").booleanType().defaultValue(false);
   private static final ConfigOption<Boolean> ALLOW_IGNORED_CHANGES =
       ConfigOptions.key("allow-ignored-changes").booleanType().defaultValue(false);
+  private static final ConfigOption<Boolean> ASSUME_ALIGNED_STATE =
+      ConfigOptions.key("assume-aligned-state").booleanType().defaultValue(false);
   private static final ConfigOption<Boolean> STREAMING =
       ConfigOptions.key("streaming").booleanType().noDefaultValue();
   private static final ConfigOption<Boolean> CHANGELOG =
@@ -101,6 +103,7 @@ public final class TablelogTableFactory
             CATALOG_TABLE,
             FILL_ONLY_NEW_TABLE,
             ALLOW_IGNORED_CHANGES,
+            ASSUME_ALIGNED_STATE,
             UPSERT,
             WRITER_ID,
             ALLOW_NON_RESTORED_STATE,
@@ -233,6 +236,7 @@ public final class TablelogTableFactory
                 options.getOptional(UPSERT).orElse(context.getPrimaryKeyIndexes().length > 0))
             .setAllowNonRestoredState(options.get(ALLOW_NON_RESTORED_STATE))
             .setAllowUndoneBatches(options.get(ALLOW_UNDONE_BATCHES))
+            .setAssumeAlignedState(options.get(ASSUME_ALIGNED_STATE))
             .setAllowIgnoredChanges(options.get(ALLOW_IGNORED_CHANGES))
             .setConfiguration(context.getConfiguration());
     options.getOptional(WRITER_ID).ifPresent(builder::setWriterId);

@@ -20,6 +20,8 @@ import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.apache.flink.types.Row;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Jobs whose exchanges or sequence column could apply a changelog in another order. */
 @Tag("slow")
@@ -81,8 +83,9 @@ class ChangeOrderTest extends KeyedTableFixture {
     assertThat(readRows(mirror)).containsExactly("[1, 20]");
   }
 
-  private void copyChangelog(boolean shufflesByKey) throws Exception {
-    StreamExecutionEnvironment environment = createEnvironment(Map.of());
+  private void copyChangelog(String mode, boolean shufflesByKey) throws Exception {
+    StreamExecutionEnvironment environment =
+        createEnvironment(Map.of("execution.runtime-mode", mode));
     DataStream<Row> changes =
         environment
             .fromSource(
@@ -109,10 +112,65 @@ class ChangeOrderTest extends KeyedTableFixture {
     upsertRow(input, Map.of("id", 1, "tag", "old"));
     upsertRow(input, Map.of("id", 1, "tag", "new"));
 
-    assertThatThrownBy(() -> copyChangelog(false)).hasStackTraceContaining("rebalance");
+    assertThatThrownBy(() -> copyChangelog("STREAMING", false))
+        .hasStackTraceContaining("rebalance");
+    assertThatThrownBy(() -> copyChangelog("BATCH", true)).hasStackTraceContaining("sorts");
 
-    copyChangelog(true);
+    copyChangelog("STREAMING", true);
     assertThat(readRows(table)).containsExactly("[1, new, null]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "BATCH, true, true, 2",
+    "BATCH, false, false, 2",
+    "BATCH, false, true, -1",
+    "STREAMING, false, true, -1"
+  })
+  void keepsTheOrderOfAnInputSubtask(
+      String mode, boolean shufflesByKey, boolean chainsOperators, int defaultParallelism)
+      throws Exception {
+    StreamExecutionEnvironment environment =
+        createEnvironment(
+            Map.of(
+                "execution.runtime-mode",
+                mode,
+                "pipeline.operator-chaining.enabled",
+                "" + chainsOperators));
+    environment.getConfig().setParallelism(defaultParallelism);
+    DataStream<Row> changes =
+        environment
+            .fromSequence(0, 0)
+            .<Row>flatMap(
+                (unused, output) ->
+                    LongStream.range(0, 2200)
+                        .forEach(index -> output.collect(Row.of(index % 11, "" + index / 11))),
+                ROW_TYPE);
+    (shufflesByKey ? changes.keyBy(row -> row.<Long>getFieldAs(0), Types.LONG) : changes)
+        .sinkTo(createSink().setUpsert(true).build())
+        .uid("sink")
+        .setParallelism(3);
+
+    environment.execute();
+
+    assertThat(readRows(table)).hasSize(11).allMatch(row -> row.endsWith(", 199, null]"));
+  }
+
+  @Test
+  void plansAMaterializerIfAJoinCanReorderAKey() {
+    createKeyedTable("u");
+    TableEnvironment session =
+        createSession(
+            Map.of(
+                "table.exec.sink.require-on-conflict",
+                "false",
+                "execution.checkpointing.interval",
+                "1s"));
+
+    assertThat(
+            session.explainSql(
+                "INSERT INTO t SELECT a.id, a.tag, b.city FROM u a JOIN u b ON a.tag = b.tag"))
+        .contains("upsertMaterialize=[true]");
   }
 
   private void upsertRebalancedRows(LongFunction<Row> createRow) throws Exception {

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.Table;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.sequencer.ChangeBatch;
 import io.tablelog.sequencer.KeyedTable;
+import java.util.List;
 import java.util.Map;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.table.api.TableEnvironment;
+import org.apache.flink.types.Row;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +75,41 @@ class ColumnListTest extends KeyedTableFixture {
     session.executeSql(statement).await();
 
     assertThat(readRows(table)).containsExactly("[1, new, kept]");
+  }
+
+  @Test
+  void keepsTheStructMembersThatAnUpsertLacks() throws Exception {
+    catalog.dropTable("t");
+    table =
+        catalog.createTable(
+            "t",
+            TableDefinition.parseText(
+                    "id bigint, profile struct<name string, email string, home struct<city string, zip int>>")
+                .withPrimaryKey(List.of("id")));
+    upsertRow(
+        table,
+        Map.of(
+            "id", 1, "profile", Map.of("email", "kept", "home", Map.of("city", "Oslo", "zip", 7))));
+
+    declareTable(
+            "id BIGINT PRIMARY KEY NOT ENFORCED, profile ROW<name STRING, home ROW<city STRING>>",
+            "")
+        .executeSql("INSERT INTO declared VALUES (1, ROW('Ann', ROW('Rome')))")
+        .await();
+    assertThat(readRows(table)).containsExactly("[1, [Ann, kept, [Rome, 7]]]");
+
+    StreamExecutionEnvironment environment = createEnvironment(Map.of());
+    environment
+        .fromData(
+            List.of(Row.of(1L, Row.of("Bob"))),
+            Types.ROW_NAMED(
+                new String[] {"id", "profile"},
+                Types.LONG,
+                Types.ROW_NAMED(new String[] {"name"}, Types.STRING)))
+        .sinkTo(createSink().setUpsert(true).build())
+        .uid("sink");
+    environment.execute();
+    assertThat(readRows(table)).containsExactly("[1, [Bob, kept, [Rome, 7]]]");
   }
 
   @Test

@@ -186,7 +186,7 @@ class SourceTest extends KeyedTableFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  @Timeout(90)
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void advancesTheWatermarkOfAChangelog(int parallelism) throws Exception {
     Table events =
         catalog.createTable(

@@ -28,7 +28,10 @@ enum SqlSequenceJob {
   }
 
   TableResult startJob(
-      StreamExecutionEnvironment environment, String warehouse, int rowsPerSecond) {
+      StreamExecutionEnvironment environment,
+      String warehouse,
+      int rowsPerSecond,
+      boolean assumesAlignedState) {
     StreamTableEnvironment tables = StreamTableEnvironment.create(environment);
     tables.executeSql(
         """
@@ -38,8 +41,8 @@ enum SqlSequenceJob {
         """
             .formatted(rowsPerSecond));
     tables.executeSql(
-        "CREATE TABLE t (id BIGINT, p INT) WITH ('connector' = 'tablelog', 'warehouse' = '%s')"
-            .formatted(warehouse));
+        "CREATE TABLE t (id BIGINT, p INT) WITH ('connector' = 'tablelog', 'warehouse' = '%s', 'assume-aligned-state' = '%s')"
+            .formatted(warehouse, assumesAlignedState));
     return tables.executeSql("INSERT INTO t " + query);
   }
 }

@@ -41,6 +41,11 @@ class StateVersionOneTest extends FlinkFixture {
     FileUtils.copy(getFixturePath(fixture, "t"), new Path(getWarehouse(), "t"), false);
   }
 
+  /** Returns whether the fixtures' release marked the savepoints that Flink had not aligned. */
+  boolean marksUnalignedState() {
+    return false;
+  }
+
   @ParameterizedTest
   @CsvSource({"pending, false", "pending, true", "committed, false", "committed, true"})
   void resumesExactly(String fixture, boolean upgradesFormat) throws Exception {
@@ -48,7 +53,9 @@ class StateVersionOneTest extends FlinkFixture {
     if (upgradesFormat) {
       catalog.loadTable("t").upgradeFormat();
     }
-    finishFromSavepoint(createSink(), getFixturePath(fixture, "savepoint").toString());
+    finishFromSavepoint(
+        createSink().setAssumeAlignedState(fixture.equals("pending") && !marksUnalignedState()),
+        getFixturePath(fixture, "savepoint").toString());
     assertIdsBelow(SequenceJob.ROW_COUNT);
   }
 
@@ -81,7 +88,9 @@ class StateVersionOneTest extends FlinkFixture {
                 "200ms",
                 "restart-strategy.type",
                 "none"));
-    job.startJob(environment.setParallelism(parallelism), getWarehouse(), 10_000).await();
+    job.startJob(
+            environment.setParallelism(parallelism), getWarehouse(), 10_000, !marksUnalignedState())
+        .await();
     assertIdsBelow(SqlSequenceJob.ROW_COUNT);
   }
 

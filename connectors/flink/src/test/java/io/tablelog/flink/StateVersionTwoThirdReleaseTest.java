@@ -5,6 +5,11 @@ package io.tablelog.flink;
  */
 class StateVersionTwoThirdReleaseTest extends StateVersionTwoTest {
   @Override
+  boolean marksUnalignedState() {
+    return true;
+  }
+
+  @Override
   String getFixtureDirectory() {
     return "src/test/fixtures/third-release";
   }

@@ -1,8 +1,8 @@
 package io.tablelog.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tablelog.testing.KnownBugs;
 import java.io.File;
 import org.apache.flink.core.fs.Path;
 import org.apache.flink.util.FileUtils;
@@ -20,13 +20,15 @@ class UnalignedSavepointTest extends FlinkFixture {
       Path.fromLocalFile(new File("src/test/fixtures/state-version-2/unaligned"));
 
   @Test
-  void writesEachRowOnceAfterARestore() throws Exception {
+  void refusesThePendingBatch() throws Exception {
     FileUtils.copy(new Path(FIXTURE, "t"), new Path(getWarehouse(), "t"), false);
 
-    SequenceJobFixture.finishFromSavepoint(createSink(), new Path(FIXTURE, "savepoint").toString());
+    assertThatThrownBy(
+            () ->
+                SequenceJobFixture.finishFromSavepoint(
+                    createSink(), new Path(FIXTURE, "savepoint").toString()))
+        .hasStackTraceContaining("assume-aligned-state");
 
-    KnownBugs.expectFailure(
-        "flink-old-unaligned-savepoint-doubles-rows", () -> assertIdsBelow(SequenceJob.ROW_COUNT));
-    assertThat(queryTable("t", "count(DISTINCT id)")).containsExactly("" + SequenceJob.ROW_COUNT);
+    assertThat(catalog.loadTable("t").getSnapshot().getRowCount()).isZero();
   }
 }

@@ -9,6 +9,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.StreamSchemas;
 import io.tablelog.parquet.batch.RowBatch;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,12 +62,22 @@ public final class ChangeBatchParts {
         : batch;
   }
 
+  /** Adds an upsert that lacks the nullable struct members {@code omittedMemberIds}. */
+  public static void addPartialUpsert(
+      ChangeBatchBuilder builder,
+      @Nullable Object[] row,
+      BitSet namedColumns,
+      Set<Integer> omittedMemberIds) {
+    builder.addUpsert(row, namedColumns, omittedMemberIds);
+  }
+
   /**
-   * Returns {@code batch} for a writer that lacks the nullable struct members {@code memberIds}.
-   * They must be null in its rows, and keep their stored values.
+   * Returns a batch with the same effect on every table, and only a few changes of each key. Each
+   * upsert must name all required columns.
    */
-  public static ChangeBatch omitMembers(ChangeBatch batch, Set<Integer> memberIds) {
-    return batch.omitMembers(memberIds::contains);
+  public static ChangeBatch omitSupersededChanges(ChangeBatch batch) {
+    int[] indexes = EffectiveChanges.findIndexes(batch);
+    return indexes.length == batch.getChangeCount() ? batch : selectChanges(batch, indexes);
   }
 
   /**

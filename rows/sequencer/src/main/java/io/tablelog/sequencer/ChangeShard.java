@@ -23,9 +23,19 @@ import org.roaringbitmap.RoaringBitmap;
  * Internal to Tablelog's modules.
  *
  * @param store the store whose root is the table's
+ * @param limitsPartitions false for changes that their writer can no longer divide or withdraw
  */
 public record ChangeShard(
-    ChangeBatch changes, ObjectStore store, FileStores fileStores, WriterOptions writerOptions) {
+    ChangeBatch changes,
+    ObjectStore store,
+    FileStores fileStores,
+    WriterOptions writerOptions,
+    boolean limitsPartitions) {
+  /** Creates a shard with the limit of a change batch on partitions. */
+  public ChangeShard(
+      ChangeBatch changes, ObjectStore store, FileStores fileStores, WriterOptions writerOptions) {
+    this(changes, store, fileStores, writerOptions, /* limitsPartitions= */ true);
+  }
 
   /** The uploaded rows and markers of a shard, and the positions that it deletes. */
   record Output(List<DataFile> newFiles, Map<String, RoaringBitmap> positionsByPath)
@@ -52,7 +62,7 @@ public record ChangeShard(
     DeletionVectorWriter markerVectors =
         new DeletionVectorWriter(store, allocator::allocateVectorPath);
     List<DataFile> newFiles =
-        new NewFileWriter(reader, store, allocator, writerOptions, index)
+        new NewFileWriter(reader, store, allocator, writerOptions, index, limitsPartitions)
             .writeFiles(group, markerVectors, timeMs);
     Transfers.awaitResult(markerVectors.uploadVectors());
     Map<String, RoaringBitmap> positionsByPath = new HashMap<>();

@@ -80,7 +80,13 @@ final class GroupFiles {
 
   private List<DataFile> writeRows(DeletionVectorWriter vectors, long timeMs) {
     TableReader reader = new TableReader(changes.getDefinition(), store, context.fileStores());
-    return new NewFileWriter(reader, store, allocator, context.writerOptions(), context.index())
+    return new NewFileWriter(
+            reader,
+            store,
+            allocator,
+            context.writerOptions(),
+            context.index(),
+            /* limitsPartitions= */ true)
         .writeFiles(changes, vectors, timeMs);
   }
 }

@@ -37,6 +37,7 @@ final class MarkerWriter implements AutoCloseable {
   private final TableWriter writer;
   private final RowBatch placeholders;
   private final int keyColumnCount;
+  private boolean limitsPartitions = true;
 
   /** For each column of the table, its index among the key and sequence columns, or -1. */
   private final int[] addressIndexes;
@@ -101,6 +102,10 @@ final class MarkerWriter implements AutoCloseable {
             .toList());
   }
 
+  void setLimitsPartitions(boolean limited) {
+    limitsPartitions = limited;
+  }
+
   void writeMarker(KeySet keys, int keyNumber, long sequence) {
     writer.writeRow(
         keys.getKeys(),
@@ -118,7 +123,9 @@ final class MarkerWriter implements AutoCloseable {
           }
           output.finishRows(1);
         });
-    NewRowWriter.checkPartitionCount(writer);
+    if (limitsPartitions) {
+      NewRowWriter.checkPartitionCount(writer);
+    }
   }
 
   /** Uploads the files, and returns them with vectors that the caller must still upload. */

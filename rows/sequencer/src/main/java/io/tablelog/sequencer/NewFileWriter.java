@@ -22,7 +22,8 @@ record NewFileWriter(
     ObjectStore store,
     FileAllocator allocator,
     WriterOptions writerOptions,
-    KeyIndex index) {
+    KeyIndex index,
+    boolean limitsPartitions) {
   /** Returns the uploaded files. The caller must await the upload of {@code vectors}. */
   List<DataFile> writeFiles(GroupChanges changes, DeletionVectorWriter vectors, long timeMs) {
     TableDefinition definition = changes.getDefinition();
@@ -32,10 +33,11 @@ record NewFileWriter(
     try (var writer =
         new TableWriter(definition, store, allocator::allocatePath, options.withLineage(true))) {
       writer.setSmallFileListener((file, content) -> index.addFile(definition, file, content));
-      new NewRowWriter(changes, writer).writeRows(reader);
+      new NewRowWriter(changes, writer, limitsPartitions).writeRows(reader);
       writer.finishOpenFiles();
       if (changes.hasSequenceColumn()) {
         try (var markers = MarkerWriter.createForKeys(definition, store, allocator, options)) {
+          markers.setLimitsPartitions(limitsPartitions);
           writeMarkers(changes, markers);
           files.addAll(markers.finishFiles(vectors, timeMs));
         }

@@ -37,6 +37,7 @@ final class NewRowWriter {
 
   private final GroupChanges changes;
   private final TableWriter writer;
+  private final boolean limitsPartitions;
   private final List<Field> tableColumns;
 
   /** For each column of the table, its index in a change batch. */
@@ -45,8 +46,9 @@ final class NewRowWriter {
   private final RowBatch output;
 
   /** {@code writer} must write the lineage columns. */
-  NewRowWriter(GroupChanges changes, TableWriter writer) {
+  NewRowWriter(GroupChanges changes, TableWriter writer, boolean limitsPartitions) {
     this.changes = changes;
+    this.limitsPartitions = limitsPartitions;
     this.writer = writer;
     writer.setColumnLoop(ParallelColumns.LOOP);
     tableColumns = changes.getDefinition().getSchema().getFields();
@@ -156,7 +158,9 @@ final class NewRowWriter {
     output.finishRows(states.size());
     writer.writeBatch(output);
     output.clearRows();
-    checkPartitionCount(writer);
+    if (limitsPartitions) {
+      checkPartitionCount(writer);
+    }
   }
 
   static void checkPartitionCount(TableWriter writer) {
