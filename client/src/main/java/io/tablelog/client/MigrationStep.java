@@ -76,6 +76,25 @@ public final class MigrationStep implements AutoCloseable {
             }));
   }
 
+  /** Alters an adopted table to {@code definition}, which differs only in its name mapping. */
+  public static void commitStoredNames(Snapshot head, TableDefinition definition) {
+    CommitRequest.Builder request = CommitRequest.newBuilder();
+    request
+        .getRecordBuilder()
+        .getEntryBuilder()
+        .getAlterBuilder()
+        .setBaseDefinitionVersion(head.getDefinitionVersion())
+        .setDefinition(TableDefinitionCodec.encodeDefinition(definition));
+    TableSession session = head.getSession();
+    var unused =
+        Blocking.awaitResult(
+            session.sendCommit(
+                session.labelRequest(
+                    request,
+                    BatchId.generateBatchId(session.getScheduler().createUniqueId(), 0),
+                    "alter")));
+  }
+
   /** Returns the store of the table of {@code snapshot}. */
   public static ObjectStore getTableStore(Snapshot snapshot) {
     return snapshot.getSession().getParts().getObjectStore();

@@ -90,7 +90,7 @@ public record RemovedImports(List<String> locations, List<String> paths) {
     return new ErasureDelay(
         ErasureDelay.Cause.IMPORTED_FILES,
         0,
-        "The files under %s may hold deleted rows. Tablelog deletes one only if the table has adopted it and then removed it. Once the purge is complete, and unless another table uses them, delete those that no retained version lists%s"
+        "The files under %s may hold deleted rows. Tablelog deletes one only if the table has adopted it and then removed it. Once the purge is complete, and unless another table uses them, such as a source that the table still follows, delete those that no retained version lists%s"
             .formatted(String.join(", ", locations), examples));
   }
 }

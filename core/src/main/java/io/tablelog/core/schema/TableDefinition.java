@@ -236,6 +236,21 @@ public final class TableDefinition implements Serializable {
                     .anyMatch(earlierId -> !earlierId.equals(fieldId)));
   }
 
+  /** Returns whether the physical names lack the current name of a field. */
+  public boolean hasUnmappedName() {
+    return hasPhysicalNames()
+        && !schema.getFieldsById().values().stream()
+            .allMatch(
+                field ->
+                    getImportedNames(field.id()).stream().anyMatch(field.name()::equalsIgnoreCase));
+  }
+
+  /** Returns a definition for reading files that have the table's own names. Internal to import. */
+  public TableDefinition withoutPhysicalNames() {
+    List<RetiredName> names = retiredNames.stream().filter(name -> !name.isPhysical()).toList();
+    return new TableDefinition(schema, partitioning, lastFieldId, properties, names, primaryKey);
+  }
+
   /** Physical names precede all others. */
   private boolean hasPhysicalNames() {
     return !retiredNames.isEmpty() && retiredNames.get(0).isPhysical();

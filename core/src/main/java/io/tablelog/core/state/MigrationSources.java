@@ -33,25 +33,26 @@ public final class MigrationSources {
   public static Set<String> listGuardLocations(MigrationSource source) {
     String marker = source.getRoot() + "/" + OWNER_MARKER_NAME;
     return source.getFormat() == MigrationSource.Format.DELTA
-        ? Set.of(
-            marker,
-            String.format(
-                Locale.ROOT,
-                "%s/_delta_log/%020d.json",
-                source.getRoot(),
-                source.getSnapshotId() + 1))
+        ? Set.of(marker, getFenceLocation(source))
         : Set.of(marker);
   }
 
   /**
-   * Returns whether {@code location} is a commit file of a Delta {@code source}. It must not be
-   * deleted, because a writer that has read an earlier version would commit there, below the fence.
+   * Returns whether {@code location} is a commit file below the fence of a Delta {@code source}. It
+   * must not be deleted, because a writer that has read an earlier version would commit there,
+   * below the fence.
    */
   public static boolean isCommitFile(MigrationSource source, String location) {
     String directory = source.getRoot() + "/_delta_log/";
     return source.getFormat() == MigrationSource.Format.DELTA
         && location.startsWith(directory)
-        && DELTA_COMMIT_NAME.matcher(location.substring(directory.length())).matches();
+        && DELTA_COMMIT_NAME.matcher(location.substring(directory.length())).matches()
+        && location.compareTo(getFenceLocation(source)) < 0;
+  }
+
+  private static String getFenceLocation(MigrationSource source) {
+    return String.format(
+        Locale.ROOT, "%s/_delta_log/%020d.json", source.getRoot(), source.getSnapshotId() + 1);
   }
 
   /** Returns the source of the current incarnation, or of the one that an undrop continues. */

@@ -13,6 +13,7 @@ import io.tablelog.core.schema.PartitionField;
 import io.tablelog.core.schema.PartitionSpec;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.importing.FileInspector;
+import io.tablelog.jobs.importing.MigratedFiles;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.batch.ScalarVector;
 import io.tablelog.parquet.read.OpenedFile;
@@ -36,6 +37,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -103,18 +105,22 @@ record FileRecovery(
     for (TableDefinition definition : replay.listDefinitions()) {
       for (PartitionSpec spec : definition.getPartitioning().specs()) {
         Optional<DataFile> confirmed =
-            partitions
-                .computeIfAbsent(spec, unused -> readPartition(reader, opened, spec))
-                .map(
+            partitions.computeIfAbsent(spec, unused -> readPartition(reader, opened, spec)).stream()
+                // Release 0.2.0 selected an appended file's statistics by the current
+                // specification.
+                .flatMap(
                     partition ->
-                        opened
-                            .footer()
-                            .describeFile(
-                                definition.withPartitionSpec(spec), redacted.hasFieldIds())
-                            .setPath(redacted.getPhysicalPath())
-                            .setPartition(partition)
-                            .build())
-                .filter(redacted::hasContentOf);
+                        Stream.of(definition.withPartitionSpec(spec), definition)
+                            .map(
+                                selecting ->
+                                    opened
+                                        .footer()
+                                        .describeFile(selecting, redacted.hasFieldIds())
+                                        .setPath(redacted.getPhysicalPath())
+                                        .setPartition(partition)
+                                        .build()))
+                .filter(redacted::hasContentOf)
+                .findFirst();
         if (confirmed.isPresent()) {
           return confirmed;
         }
@@ -195,6 +201,25 @@ record FileRecovery(
                         importTimeZone)
                     .thenApply(inspected -> Optional.of(inspected.file())))
         .forEach(replay::acceptDescription);
+    if (replay.listRedactedFiles().stream().anyMatch(file -> file.findUpload() == null)) {
+      Transfers.runOnThreads(
+              candidates, CONCURRENT_READ_COUNT, object -> describeMigratedFile(directory, object))
+          .forEach(descriptions -> descriptions.forEach(replay::acceptDescription));
+    }
+  }
+
+  private List<DataFile> describeMigratedFile(String root, ObjectInfo object) {
+    try {
+      return MigratedFiles.listDescriptions(
+          fileStores,
+          replay.listDefinitions(),
+          root,
+          object.key(),
+          object.byteCount(),
+          importTimeZone);
+    } catch (ObjectNotFoundException | IllegalArgumentException notParquet) {
+      return List.of();
+    }
   }
 
   /** Omits the files that are absent or malformed. Any other failure of storage is thrown. */

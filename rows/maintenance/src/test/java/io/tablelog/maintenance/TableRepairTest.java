@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.client.Append;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.TablelogException;
 import io.tablelog.client.Transaction;
@@ -19,7 +20,9 @@ import io.tablelog.core.log.LogHint;
 import io.tablelog.core.runtime.Listings;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.Value;
 import io.tablelog.data.input.RowSource;
+import io.tablelog.parquet.format.ParquetFooter;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
@@ -181,6 +184,39 @@ class TableRepairTest extends WarehouseTest {
     assertThat(listFiles(0)).hasSize(1);
     deleteRow(5);
     catalog.cleanupTable("t", ERASE_NOW);
+    assertRepaired();
+  }
+
+  @Test
+  void findsAFileWhoseStatisticsALaterSpecificationSelected() throws Exception {
+    table.alterTable(SchemaChange.setPartitioning("id"));
+    Path path = lake.resolve("rows.parquet");
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "COPY (SELECT unnest([700, 701]) AS id, 7 AS part) TO '%s' (FIELD_IDS {id: 1, part: 2})"
+              .formatted(path));
+    }
+    expectedIds.addAll(List.of(700, 701));
+    try (Append append = table.beginAppend()) {
+      String key = append.getFileAllocator().allocatePath();
+      table.getObjectStore().uploadFile(key, path).join();
+      append.addFile(
+          ParquetFooter.readFile(path)
+              .describeFile(table.getDefinition())
+              .setPath(key)
+              .addPartitionValue(2, Value.ofLong(7))
+              .build());
+      append.commitWithoutBatchId();
+    }
+    engine.appendRows(table, RowSource.ofRows(List.of(List.of(800, 8)))).commitWithoutBatchId();
+    expectedIds.add(800);
+    deleteRow(800);
+    catalog.cleanupTable("t", ERASE_NOW);
+    deleteBaselineAndCheckpoints();
+
+    assertThat(runRepair().filesWithoutStatisticsCount()).isZero();
+
     assertRepaired();
   }
 

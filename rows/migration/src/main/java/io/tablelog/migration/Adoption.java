@@ -12,6 +12,7 @@ import io.tablelog.client.TablelogException;
 import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.format.StreamPosition;
 import io.tablelog.core.state.MigrationSources;
+import io.tablelog.migration.delta.DeltaSource;
 import io.tablelog.migration.iceberg.CatalogEntry;
 import io.tablelog.migration.source.SourceStorage;
 import io.tablelog.migration.source.SourceTable;
@@ -186,6 +187,16 @@ record Adoption(
   /** Before the adoption's commit, gc.enabled=false would make the table disown the files. */
   private MigrationResult finishAdoption(MigrationResult result) {
     List<String> warnings = new ArrayList<>(result.warnings());
+    MigrationSource adopted = MigrationStep.findSource(table.getSnapshot()).orElseThrow();
+    if (adopted.getFormat() == MigrationSource.Format.DELTA
+        && !DeltaSource.isFenced(storage, adopted)) {
+      warnings.add(
+          "The log of %s no longer ends with the fence. The table lacks the rows of any commit after version %s"
+              .formatted(adopted.getRoot(), adopted.getSnapshotId()));
+    }
+    if (adopted.getInspectionRevision() < FileChecks.REVISION) {
+      warnings.addAll(new AdoptedFileCheck(table, storage, options).checkFiles());
+    }
     if (followed.getIsInCatalog() && !options.catalogProperties.isEmpty()) {
       warnings.addAll(
           new CatalogEntry(followed.getLocation(), options.catalogProperties, options.environment)

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.MigrationStep;
 import io.tablelog.client.Snapshot;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +86,14 @@ final class CatchUp {
         timeZone);
     Set<String> discarded = new TreeSet<>(options.discardedFeatures);
     discarded.addAll(declared.getDiscardedFeaturesList());
+    Set<String> ownComments = new TreeSet<>(declared.getOwnCommentKeysList());
+    ownComments.addAll(Sets.filter(options.tableProperties.keySet(), SourceContext::isCommentKey));
+    // Release 0.2.0 did not record whether --property had set the table's comment.
+    if (head != null
+        && declared.getInspectionRevision() == 0
+        && head.getDefinition().getProperties().containsKey("comment")) {
+      ownComments.add("comment");
+    }
     SourceContext context =
         new SourceContext(
             storage,
@@ -91,6 +101,7 @@ final class CatchUp {
             head == null ? null : head.getDefinition(),
             timeZone.isEmpty() ? null : ZoneId.of(timeZone),
             discarded,
+            ownComments,
             options.tableProperties);
     source =
         !options.catalogProperties.isEmpty() || location.matches("(?s).*\\.json(\\.gz)?")
@@ -101,6 +112,7 @@ final class CatchUp {
             .describeSource()
             .setTimeZone(timeZone)
             .addAllDiscardedFeatures(discarded)
+            .addAllOwnCommentKeys(ownComments)
             .setInspectionRevision(FileChecks.REVISION)
             .setPhase(Phase.FOLLOWING);
     if (head == null || declared.getPhase() == Phase.LOADING) {
@@ -207,8 +219,13 @@ final class CatchUp {
   private List<DataFile> collectChanges(
       FileSpool spool, FileChecks checks, boolean verifiesFiles, boolean rechecksFiles) {
     FileDifference difference = new FileDifference(source, head, options.listener);
+    String rootPrefix = next.getRoot() + "/";
+    Set<String> unownedDirectories = ConcurrentHashMap.newKeySet();
     Consumer<SourceFile> additions =
         file -> {
+          if (!file.file().getPath().startsWith(rootPrefix)) {
+            OwnerMarker.checkAncestors(storage, file.file().getPath(), unownedDirectories);
+          }
           SourceFile checked = checks.checkFile(file);
           if (verifiesFiles) {
             storage.checkSize(file.file().getPath(), file.file().getByteCount());

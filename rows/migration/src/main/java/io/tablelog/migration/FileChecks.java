@@ -13,6 +13,7 @@ import io.tablelog.core.schema.StructType;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Type;
 import io.tablelog.jobs.importing.FileInspector;
+import io.tablelog.jobs.importing.ValueChecks;
 import io.tablelog.migration.source.ParallelTasks;
 import io.tablelog.migration.source.SourceFile;
 import io.tablelog.migration.source.SourceStorage;
@@ -219,7 +220,7 @@ final class FileChecks {
       }
       ValueChecks values =
           new ValueChecks(
-              storage,
+              storage.stores(),
               definition,
               file,
               footer,

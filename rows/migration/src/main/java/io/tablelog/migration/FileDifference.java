@@ -191,28 +191,35 @@ record FileDifference(SourceTable source, @Nullable Snapshot head, ProgressListe
    */
   void visitKeptFiles(List<DataFile> removed, BiConsumer<DataFile, RoaringBitmap> visitor) {
     Set<DataFile> excluded = new HashSet<>(removed);
+    visitTableFiles(requireNonNull(head), file -> !excluded.contains(file), visitor);
+  }
+
+  /** Passes the selected files, with all statistics and their deleted rows, concurrently. */
+  static void visitTableFiles(
+      Snapshot table,
+      java.util.function.Predicate<DataFile> isSelected,
+      BiConsumer<DataFile, RoaringBitmap> visitor) {
+    Iterable<DataFile> files =
+        table.withStatistics(StatisticsSelection.ALL).iterateFiles(Predicates.alwaysTrue());
     ParallelTasks.runTasks(
-        readVectors(
-                Iterables.filter(
-                    requireNonNull(head)
-                        .withStatistics(StatisticsSelection.ALL)
-                        .iterateFiles(Predicates.alwaysTrue()),
-                    file -> !excluded.contains(file)))
-            .iterator(),
+        readVectors(table, Iterables.filter(files, isSelected::test)).iterator(),
         file -> visitor.accept(copyFile(file.file()), file.deletedPositions()));
   }
 
   private void visitFingerprints(Iterable<DataFile> tableFiles, ObjLongConsumer<DataFile> visitor) {
-    readVectors(tableFiles).forEach(file -> visitor.accept(file.file(), file.computeFingerprint()));
+    if (head != null) {
+      readVectors(head, tableFiles)
+          .forEach(file -> visitor.accept(file.file(), file.computeFingerprint()));
+    }
   }
 
-  private Iterable<SourceFile> readVectors(Iterable<DataFile> tableFiles) {
+  private static Iterable<SourceFile> readVectors(Snapshot table, Iterable<DataFile> tableFiles) {
     return FluentIterable.from(Iterables.partition(tableFiles, FILES_PER_VECTOR_READ))
         .transformAndConcat(
             files -> {
               List<RoaringBitmap> vectors =
                   awaitResult(
-                      new DeletionVectorReader(MigrationStep.getTableStore(requireNonNull(head)))
+                      new DeletionVectorReader(MigrationStep.getTableStore(table))
                           .readVectors(files));
               return Streams.zip(files.stream(), vectors.stream(), SourceFile::new).toList();
             });

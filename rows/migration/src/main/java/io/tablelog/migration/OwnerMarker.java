@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tablelog.client.Table;
 import io.tablelog.core.state.MigrationSources;
 import io.tablelog.migration.source.SourceStorage;
+import io.tablelog.storage.StorageException;
+import java.util.Set;
 
 /** The object in a source's root that names the only table which may adopt the files there. */
 record OwnerMarker(SourceStorage storage, String root, Table table) {
@@ -17,6 +19,28 @@ record OwnerMarker(SourceStorage storage, String root, Table table) {
             content -> {
               throw createOwnedException(root, new String(content, UTF_8));
             });
+  }
+
+  /**
+   * Throws if a directory above {@code location} has a marker.
+   *
+   * @param checkedDirectories those that need no check, to which this adds; thread-safe
+   */
+  static void checkAncestors(
+      SourceStorage storage, String location, Set<String> checkedDirectories) {
+    String directory = location.substring(0, location.lastIndexOf('/'));
+    if (directory.isEmpty() || directory.endsWith(":/") || !checkedDirectories.add(directory)) {
+      return;
+    }
+    try {
+      checkAbsent(storage, directory);
+    } catch (StorageException failure) {
+      // A role need not have the right to read above its files.
+      if (failure.isRetryable()) {
+        throw failure;
+      }
+    }
+    checkAncestors(storage, directory, checkedDirectories);
   }
 
   String getLocation() {

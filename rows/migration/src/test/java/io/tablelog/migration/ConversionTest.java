@@ -8,7 +8,9 @@ import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.jobs.importing.ImportMode;
 import io.tablelog.migration.TestSource.ModelFile;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -21,6 +23,11 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.avro.file.CodecFactory;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.mapping.MappingUtil;
@@ -271,5 +278,91 @@ class ConversionTest extends MigrationTestBase {
         "string",
         Map.of(
             "delta.columnMapping.id", fieldId, "delta.columnMapping.physicalName", physicalName));
+  }
+
+  @Test
+  void takesCommentsFromTheSourceUnlessTheUserHasSetThem() {
+    delta.setMetadata(
+        List.of(
+            createColumn("a", "long", Map.of("comment", "euros")),
+            createColumn("b", "long", Map.of("comment", "old"))),
+        List.of(),
+        Map.of());
+    migrateSource(delta, delta.createOptions().setTableProperties(Map.of("comment", "own")));
+    delta.setMetadata(
+        List.of(
+            createColumn("a", "long", Map.of("comment", "cents")),
+            createColumn("b", "long", Map.of())),
+        List.of(),
+        Map.of());
+
+    migrateSource(delta);
+
+    assertThat(loadTable().getDefinition().getProperties())
+        .isEqualTo(Map.of("comment", "own", "comment.1", "cents"));
+  }
+
+  @Test
+  void namesAColumnMappingThatTakesTheIdOfAnElement() {
+    Map<String, Object> list = Map.of("type", "array", "elementType", "long", "containsNull", true);
+    delta.setMetadata(
+        List.of(createColumn("tags", list, Map.of()), createColumn("city", "string", Map.of())),
+        List.of(),
+        Map.of());
+    migrateSource(delta);
+    delta.setMetadata(
+        List.of(
+            createColumn(
+                "tags",
+                list,
+                Map.of("delta.columnMapping.id", 1, "delta.columnMapping.physicalName", "tags")),
+            mapColumn("city", 2, "city")),
+        List.of(),
+        NAME_MAPPING);
+
+    assertThatThrownBy(() -> migrateSource(delta))
+        .hasMessageContaining("column mapping has given 'city' another id");
+  }
+
+  @Test
+  void readsSnappyManifests() throws IOException {
+    IcebergTestSource source = (IcebergTestSource) createSource("iceberg2");
+    migrateSource(source);
+    source.appendFile(1);
+    Path manifest =
+        Path.of(source.table.currentSnapshot().allManifests(source.table.io()).get(0).path());
+    try (var input =
+            new DataFileStream<>(
+                new ByteArrayInputStream(Files.readAllBytes(manifest)),
+                new GenericDatumReader<>());
+        var output = new DataFileWriter<>(new GenericDatumWriter<>())) {
+      input.getMetaKeys().stream()
+          .filter(key -> !key.startsWith("avro."))
+          .forEach(key -> output.setMeta(key, input.getMeta(key)));
+      output
+          .setCodec(CodecFactory.fromString("snappy"))
+          .create(input.getSchema(), manifest.toFile());
+      output.appendAllFrom(input, /* recompress= */ true);
+    }
+
+    migrateSource(source);
+
+    source.assertSameRows(loadTable());
+  }
+
+  @Test
+  void importsFilesWithTheColumnsNamesByCopyingThem() throws IOException {
+    delta.setMetadata(List.of(mapColumn("name", 1, "col-1")), List.of(), NAME_MAPPING);
+    migrateSource(delta);
+    adoptSource(delta);
+    Path backfill = Files.createDirectory(directory.resolve("backfill"));
+    TestSource.runSql("COPY (SELECT 'Ann' AS name) TO '%s/0.parquet'".formatted(backfill));
+
+    assertThatThrownBy(() -> importFiles(loadTable(), backfill, ImportMode.STRICT))
+        .hasMessageContaining("--rewrite");
+    importFiles(loadTable(), backfill, ImportMode.REWRITE);
+
+    assertThat(TestSource.readRows(loadTable(), Predicates.alwaysTrue()))
+        .containsExactly(List.of("Ann"));
   }
 }

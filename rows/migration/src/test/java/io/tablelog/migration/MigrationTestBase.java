@@ -13,15 +13,22 @@ import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.MigrationSource;
+import io.tablelog.jobs.ProgressListener;
+import io.tablelog.jobs.importing.ImportJob;
+import io.tablelog.jobs.importing.ImportMode;
+import io.tablelog.jobs.importing.ResumingInspector;
 import io.tablelog.maintenance.MaintenanceWorker;
 import io.tablelog.maintenance.PurgeResult;
 import io.tablelog.maintenance.WorkerSettings;
+import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.write.WriterOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -106,6 +113,22 @@ abstract class MigrationTestBase {
         .forEach(source::clearField);
     try (MigrationStep step = MigrationStep.beginStep(catalog, head, head.getDefinition())) {
       var unused = step.commitFiles(source.build(), added, removed);
+    }
+  }
+
+  void importFiles(Table table, Path location, ImportMode mode) {
+    try (FileStores stores = new FileStores(Map.of())) {
+      var inspector =
+          new ResumingInspector(
+              stores,
+              directory.resolve("journal"),
+              ProgressListener.NONE,
+              null,
+              WriterOptions.DEFAULT,
+              1);
+      var unused =
+          ImportJob.createJob(table, stores, location.toString(), inspector, mode)
+              .commitWithoutBatchId();
     }
   }
 

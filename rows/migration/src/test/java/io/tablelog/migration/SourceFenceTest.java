@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.tablelog.client.Table;
 import io.tablelog.core.format.MigrationSource;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.jobs.importing.ImportMode;
+import io.tablelog.migration.TestSource.ModelFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -165,5 +170,32 @@ class SourceFenceTest extends MigrationTestBase {
     Migration.adoptTable(catalog, NAME, options);
 
     source.assertSameRows(loadTable());
+  }
+
+  @Test
+  void keepsOtherTablesFromListingAdoptedFiles() throws IOException {
+    IcebergTestSource source = (IcebergTestSource) createSource("iceberg2");
+    ModelFile file = source.appendFile(1);
+    migrateSource(source);
+    adoptSource(source);
+    MoreFiles.deleteRecursively(
+        source.root.resolve("metadata"), RecursiveDeleteOption.ALLOW_INSECURE);
+    MoreFiles.deleteRecursively(
+        source.root.resolve("analytics"), RecursiveDeleteOption.ALLOW_INSECURE);
+    Path child = Files.createDirectory(source.root.resolve("data"));
+    Files.copy(file.path(), child.resolve("0.parquet"));
+    Table other = catalog.createTable("other", TableDefinition.parseText("id bigint, part int"));
+    TestSource clone = createSource("iceberg2");
+    clone.replaceFiles(List.of(file), List.of());
+
+    for (Path location : List.of(source.root, child)) {
+      assertThatThrownBy(() -> importFiles(other, location, ImportMode.STRICT))
+          .hasMessageContaining("has adopted");
+    }
+    assertThatThrownBy(
+            () ->
+                Migration.migrateTable(
+                    catalog, "clone", clone.getLocation(), clone.createOptions()))
+        .hasMessageContaining("_tablelog_owner");
   }
 }

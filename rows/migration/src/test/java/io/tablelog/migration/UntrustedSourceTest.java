@@ -239,4 +239,31 @@ class UntrustedSourceTest extends MigrationTestBase {
   private int countRows(Predicate predicate) {
     return TestSource.readRows(loadTable(), predicate).size();
   }
+
+  @Test
+  void inspectsTheFilesOfAnEarlierAdoptionInARerun() {
+    migrateSource(delta);
+    delta.appendQuery("SELECT range AS id, 'dropped' AS note FROM range(4)", PART, "{}");
+    Path path = delta.root.resolve("0.parquet");
+    DataFile wrong =
+        DataFile.builder()
+            .setPath(path.toString())
+            .addPartitionValue(2, Value.ofLong(1))
+            .setByteCount(path.toFile().length())
+            .setRowCount(4)
+            .setHasFieldIds(false)
+            .addStatistics(new ColumnStatistics(1, 0, 0, Value.ofLong(2), Value.ofLong(3)))
+            .build();
+    commitEarlierStep(MigrationSource.Phase.ADOPTED, List.of(wrong), List.of());
+
+    assertThat(adoptSource(delta).warnings())
+        .satisfiesExactly(
+            warning -> assertThat(warning).contains("no longer ends with the fence"),
+            warning -> assertThat(warning).contains("compact --all", path.toString()));
+
+    loadTable().alterTable(SchemaChange.addColumn("note", PrimitiveType.STRING));
+    assertThat(TestSource.readRows(loadTable(), Predicates.alwaysTrue()))
+        .hasSize(4)
+        .allMatch(row -> row.get(2) == null);
+  }
 }

@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.Append;
+import io.tablelog.client.Catalog;
 import io.tablelog.client.MigrationStep;
+import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.state.LeaseHolders;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.migration.Migration;
 import io.tablelog.migration.MigrationOptions;
 import io.tablelog.parquet.format.ParquetFooter;
+import io.tablelog.server.TableServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -198,6 +202,30 @@ class IcebergForeignFileTest extends IcebergAppendFixture {
     assertThat(
             MetricsConfig.forTable(openReader("/iceberg").loadTable(migrated)).columnMode("seen"))
         .isEqualTo(MetricsModes.Counts.get());
+  }
+
+  @Test
+  void fencesNoSourceForATokenThatCannotAdoptIt(@TempDir Path directory) throws IOException {
+    var unused = migrateFile("id", "long", new ForeignFile("optional int64 id;", 1L));
+    String grants =
+        "[{\"principal\": \"ann\", \"token_sha256\": \"%s\", \"rights\": {\"*\": \"write\"}}]"
+            .formatted(LeaseHolders.hashToken("ann"));
+    TableServer secured =
+        startServer(
+            configureServer()
+                .setTokenFile(Files.writeString(directory.resolve("tokens.json"), grants)));
+    Catalog writer =
+        closeLater(
+            Catalog.builder()
+                .setWarehouse(warehouse.toString())
+                .setServers(List.of(secured.getAddress()))
+                .setToken("ann")
+                .build());
+
+    assertThatThrownBy(() -> Migration.adoptTable(writer, "migrated", new MigrationOptions()))
+        .isInstanceOf(PermissionDeniedException.class);
+
+    assertThat(source.resolve("_delta_log/%020d.json".formatted(1))).doesNotExist();
   }
 
   private IcebergReader openReader(String path) {

@@ -155,6 +155,12 @@ public final class FileInspector {
     int fieldId = definition.findImportedFieldId(parentId, name).orElse(0);
     Optional<Field> current = Field.findByName(siblings, name);
     checkArgument(
+        current.isEmpty()
+            || current.get().id() == fieldId
+            || !definition.findFirstFieldId(parentId, name).equals(current.map(Field::id)),
+        "the table's files store column '%s' under the name that its migration's source gave it; pass --rewrite to copy the files",
+        name);
+    checkArgument(
         current.isEmpty() || current.get().id() == fieldId,
         "column name '%s' is ambiguous, because the table had another column with that name",
         name);

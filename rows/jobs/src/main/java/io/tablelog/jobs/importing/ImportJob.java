@@ -115,7 +115,12 @@ public final class ImportJob extends TableJob {
             && !definition.getPartitionSpec().hasTransforms(),
         "Cannot import into table %s, whose partitioning has a transform or has changed; append the files instead",
         table.getName());
-    ImportPlan plan = ImportPlan.createPlan(inspector.inspectFiles(source, definition), mode);
+    // A migrated table may read a file without field ids by other names than those of its columns.
+    boolean copiesAll = mode == ImportMode.REWRITE && definition.hasUnmappedName();
+    TableDefinition readDefinition = copiesAll ? definition.withoutPhysicalNames() : definition;
+    List<InspectedFile> inspected = inspector.inspectFiles(source, readDefinition);
+    ImportPlan plan =
+        copiesAll ? ImportPlan.copyAllFiles(inspected) : ImportPlan.createPlan(inspected, mode);
     // The property precedes the files, so that no version has them without it.
     if (plan.needsServerPlanning()
         && !"true".equals(definition.getProperties().get(ICEBERG_SERVER_PLANNING))) {
@@ -128,7 +133,10 @@ public final class ImportJob extends TableJob {
     try (lease) {
       CopyTarget target =
           new CopyTarget(
-              definition, table.getLocation(), table.getObjectStore(), lease.createFileAllocator());
+              readDefinition,
+              table.getLocation(),
+              table.getObjectStore(),
+              lease.createFileAllocator());
       return commitFiles(source, definition, plan.prepareFiles(inspector, target), batch);
     } finally {
       releaseLease(lease);

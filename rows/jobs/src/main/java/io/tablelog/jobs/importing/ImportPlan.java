@@ -40,6 +40,16 @@ record ImportPlan(
     return new ImportPlan(keptFiles, List.of(), true);
   }
 
+  static ImportPlan copyAllFiles(List<InspectedFile> files) {
+    return new ImportPlan(
+        List.of(),
+        files.stream()
+            .map(InspectedFile::file)
+            .filter(file -> file.getPhysicalRowCount() > 0)
+            .toList(),
+        false);
+  }
+
   /** Writes the copies, and returns all files to commit. */
   List<DataFile> prepareFiles(SourceInspector inspector, CopyTarget target) {
     return copiedFiles.isEmpty()

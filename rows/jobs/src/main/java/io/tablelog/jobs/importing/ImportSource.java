@@ -13,6 +13,7 @@ import io.tablelog.core.schema.PartitionSpec;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.state.MigrationSources;
 import io.tablelog.parquet.format.ParquetFooter;
 import io.tablelog.parquet.format.ParquetTypes;
 import io.tablelog.parquet.store.FileStores;
@@ -158,6 +159,13 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
       checkArgument(
           Transfers.awaitResult(log.store().headObject(log.key())).isEmpty(),
           "%s is inside the Tablelog table at %s",
+          directory,
+          ancestor);
+      FileStores.StoredFile marker =
+          stores.resolveLocation(ancestor + MigrationSources.OWNER_MARKER_NAME);
+      checkArgument(
+          Transfers.awaitResult(marker.store().headObject(marker.key())).isEmpty(),
+          "%s is inside %s, which a Tablelog table has adopted, and whose files its cleanup may delete",
           directory,
           ancestor);
       Transfers.runConcurrently(

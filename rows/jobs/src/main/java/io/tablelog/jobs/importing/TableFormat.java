@@ -3,6 +3,7 @@ package io.tablelog.jobs.importing;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.core.log.LogFile;
+import io.tablelog.core.state.MigrationSources;
 import io.tablelog.parquet.format.WriterProfile;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +38,7 @@ enum TableFormat {
   DATABRICKS("the output of Databricks' transactional writes", "", "_(started|committed)_[0-9]+"),
   HIVE_ACID("a Hive transactional table", "", "(base|delta_[0-9]{7})_[0-9]{7}(_v?[0-9]+)*/[^/]+"),
   DUCKLAKE("a DuckLake table", "", "ducklake-[-0-9a-f]{36}[^/]*\\.parquet"),
+  ADOPTED("a Tablelog table that has adopted it", "", MigrationSources.OWNER_MARKER_NAME),
   TABLELOG(
       "a Tablelog table", "", Pattern.quote(LogFile.getKey(1)), WriterProfile::isTablelogDataFile);
 

@@ -43,6 +43,10 @@ record DeltaCommits(SourceStorage storage, String logDirectory) {
     return storage.readEtag(getLocation(version));
   }
 
+  boolean endsWithFence(long version) {
+    return isFence(version) && listVersions(version + 1).isEmpty();
+  }
+
   boolean isFence(long version) {
     var file = storage.resolveLocation(getLocation(version));
     byte[] prefix = FENCE_PREFIX.getBytes(UTF_8);

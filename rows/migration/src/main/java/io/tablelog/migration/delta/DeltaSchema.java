@@ -41,7 +41,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeltaSchema {
   private static final String ID_KEY = "delta.columnMapping.id";
+  private static final String CHANGED_ID_FORMAT =
+      "its column mapping has given '%s' another id since the last run; drop the table, and migrate again";
   private static final String NESTED_IDS_KEY = "delta.columnMapping.nested.ids";
 
   /** Delta numbers no list or map element. Theirs follow this id, clear of Delta's later ids. */
@@ -71,6 +75,7 @@ final class DeltaSchema {
 
   private final boolean hasMapping;
   private final Map<Integer, StructField> membersById = new TreeMap<>();
+  private final Set<Integer> elementIds = new TreeSet<>();
   private final Schema schema;
   private int lastFieldId;
 
@@ -78,9 +83,21 @@ final class DeltaSchema {
     this.hasMapping = hasMapping;
     lastFieldId =
         Math.max(hasMapping ? MAX_MAPPED_ID : 0, current == null ? 0 : current.getLastFieldId());
-    schema =
-        new Schema(
-            convertMembers(struct, current == null ? List.of() : current.getSchema().getFields()));
+    List<Field> fields =
+        convertMembers(struct, current == null ? List.of() : current.getSchema().getFields());
+    if (current != null && hasMapping) {
+      // Without a mapping, an element has got an id that Delta does not reserve.
+      elementIds.stream()
+          .filter(membersById::containsKey)
+          .findFirst()
+          .ifPresent(
+              fieldId -> {
+                throw new IllegalArgumentException(
+                    CHANGED_ID_FORMAT.formatted(
+                        requireNonNull(membersById.get(fieldId)).getName()));
+              });
+    }
+    schema = new Schema(fields);
   }
 
   DeltaSchema(Metadata metadata, @Nullable TableDefinition current) {
@@ -94,7 +111,7 @@ final class DeltaSchema {
                 .map(Field::id);
         checkArgument(
             currentId.equals(current.getSchema().findField(field.id()).map(Field::id)),
-            "its column mapping has given '%s' another id since the last run; drop the table, and migrate again",
+            CHANGED_ID_FORMAT,
             field.name());
       }
     }
@@ -255,6 +272,7 @@ final class DeltaSchema {
                 && ids.contains(path)
             ? ids.getLong(path).intValue()
             : current.map(Field::id).orElseGet(() -> ++lastFieldId);
+    elementIds.add(fieldId);
     return new Field(
         fieldId,
         element.getName(),

@@ -30,6 +30,7 @@ import io.tablelog.migration.source.SourceChanges;
 import io.tablelog.migration.source.SourceContext;
 import io.tablelog.migration.source.SourceFile;
 import io.tablelog.migration.source.SourceRoot;
+import io.tablelog.migration.source.SourceStorage;
 import io.tablelog.migration.source.SourceTable;
 import io.tablelog.parquet.store.Transfers;
 import java.io.IOException;
@@ -215,11 +216,16 @@ public final class DeltaSource implements SourceTable {
 
   @Override
   public void checkFinalState() {
-    long fenceVersion = snapshot.getVersion() + 1;
     checkState(
-        commits.isFence(fenceVersion) && commits.listVersions(fenceVersion + 1).isEmpty(),
+        commits.endsWithFence(snapshot.getVersion() + 1),
         "A writer without conditional writes has replaced the fence of %s; stop it, and run adopt again",
         root.getLocation());
+  }
+
+  /** Returns whether the log of an adopted {@code source} still ends with its fence. */
+  public static boolean isFenced(SourceStorage storage, MigrationSource source) {
+    return new DeltaCommits(storage, source.getRoot() + "/_delta_log")
+        .endsWithFence(source.getSnapshotId() + 1);
   }
 
   @Override

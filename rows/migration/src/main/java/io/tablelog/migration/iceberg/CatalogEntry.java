@@ -21,9 +21,12 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.Catalog;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.ForbiddenException;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.exceptions.RESTException;
 
 /**
  * A table of an Iceberg catalog. A rename fences it, because each commit names its table. A {@link
@@ -33,19 +36,24 @@ public record CatalogEntry(
     String name, Map<String, String> properties, Map<String, String> environment) {
   private static final String FENCE_SUFFIX = "_adopted_by_tablelog";
 
-  /** Loads the table, under its fenced name if that has {@code expectedUuid}. */
+  /**
+   * Loads the table, under its fenced name if only that has {@code expectedUuid}. The caller may
+   * lack the right to that name.
+   */
   TableMetadata loadMetadata(Optional<String> expectedUuid) {
     return callCatalog(
-        catalog ->
-            expectedUuid
-                .flatMap(
-                    uuid ->
-                        findMetadata(catalog, getFencedName())
-                            .filter(metadata -> uuid.equals(metadata.uuid())))
-                .or(() -> findMetadata(catalog, name))
-                .orElseThrow(
-                    () ->
-                        new IllegalArgumentException("the Iceberg catalog has no table " + name)));
+        catalog -> {
+          Optional<TableMetadata> named = findMetadata(catalog, name);
+          return expectedUuid
+              .filter(uuid -> !named.map(TableMetadata::uuid).equals(Optional.of(uuid)))
+              .flatMap(
+                  uuid ->
+                      findMetadata(catalog, getFencedName())
+                          .filter(metadata -> uuid.equals(metadata.uuid())))
+              .or(() -> named)
+              .orElseThrow(
+                  () -> new IllegalArgumentException("the Iceberg catalog has no table " + name));
+        });
   }
 
   /** Idempotent. Throws {@link UnsupportedOperationException} if the catalog refuses a step. */
@@ -66,7 +74,10 @@ public record CatalogEntry(
                 name,
                 getFencedName());
             occupyName(catalog);
-          } catch (ForbiddenException | UnsupportedOperationException e) {
+          } catch (RuntimeException e) {
+            if (!isRefusal(e)) {
+              throw e;
+            }
             throw new UnsupportedOperationException(
                 "its catalog does not let adopt create and rename tables: " + e.getMessage(), e);
           }
@@ -82,8 +93,10 @@ public record CatalogEntry(
     try {
       runInCatalog(
           catalog ->
-              Stream.of(getFencedName(), name)
+              Stream.of(name, getFencedName())
                   .filter(tableName -> hasTable(catalog, tableName, uuid))
+                  .findFirst()
+                  .stream()
                   .map(tableName -> catalog.loadTable(TableIdentifier.parse(tableName)))
                   .filter(
                       table -> !"false".equals(table.properties().get(TableProperties.GC_ENABLED)))
@@ -95,8 +108,8 @@ public record CatalogEntry(
                               .commit()));
     } catch (RuntimeException e) {
       warnings.add(
-          "Cannot set gc.enabled=false on Iceberg table %s, so dropping it may delete the adopted files; run adopt again: %s"
-              .formatted(getFencedName(), e.getMessage()));
+          "Cannot set gc.enabled=false on the adopted Iceberg table %s, so dropping it may delete the adopted files; run adopt again: %s"
+              .formatted(name, e.getMessage()));
     }
     try {
       runInCatalog(
@@ -119,8 +132,14 @@ public record CatalogEntry(
     FenceTable.createTable(catalog, getSpareName());
     try {
       catalog.renameTable(TableIdentifier.parse(name), TableIdentifier.parse(getFencedName()));
-    } catch (ForbiddenException | UnsupportedOperationException e) {
-      catalog.dropTable(getSpareName(), /* purge= */ false);
+    } catch (RuntimeException e) {
+      if (isRefusal(e)) {
+        try {
+          catalog.dropTable(getSpareName(), /* purge= */ false);
+        } catch (RuntimeException dropFailure) {
+          e.addSuppressed(dropFailure);
+        }
+      }
       throw e;
     }
   }
@@ -138,6 +157,17 @@ public record CatalogEntry(
         findMetadata(catalog, name).filter(FenceTable::isFenceTable).isPresent(),
         "Another Iceberg table has taken the name %s since the fence, and its rows are not migrated. Stop its writers, rename it, and run adopt again; then insert its rows",
         name);
+  }
+
+  /** Returns whether the request has had no effect, and would be refused again. */
+  private static boolean isRefusal(RuntimeException failure) {
+    return failure instanceof ForbiddenException
+        || failure instanceof BadRequestException
+        || failure instanceof NoSuchNamespaceException
+        || failure instanceof UnsupportedOperationException
+        // Only its message has the status of a response that Iceberg's client has no type for.
+        || (failure instanceof RESTException
+            && String.valueOf(failure.getMessage()).matches("(?s).*\\(code: 40[56]\\b.*"));
   }
 
   private TableIdentifier getSpareName() {

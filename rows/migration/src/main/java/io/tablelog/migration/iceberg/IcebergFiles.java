@@ -100,7 +100,14 @@ final class IcebergFiles {
             "file %s has rows outside its partition, as Iceberg before 0.11 wrote for times before 1970; rewrite it",
             entry.location());
       }
-      partition = partition.appendValue(field, value);
+      try {
+        partition = partition.appendValue(field, value);
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "file %s has an invalid value of its partition %s; rewrite it"
+                .formatted(entry.location(), field.formatTerm(definition.getSchema())),
+            e);
+      }
     }
     return partition;
   }

@@ -45,6 +45,10 @@ record ManifestScan(
   /** A difference is held in memory. Above this, comparing all files needs less. */
   private static final long MAX_DIFFERENCE_FILE_COUNT = 1_000_000;
 
+  static {
+    SnappyCodec.registerCodec();
+  }
+
   void visitFiles(Consumer<SourceFile> visitor) {
     List<ManifestFile> manifests = listManifests(metadata.currentSnapshot());
     IcebergDeletes deletes = new IcebergDeletes(storage, metadata, readDeletes(manifests).values());

@@ -2,6 +2,7 @@ package io.tablelog.migration.source;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Maps;
 import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.schema.PartitionSpec;
 import io.tablelog.core.schema.Schema;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param current the table's definition; null if there is no table
  * @param timeZone the zone of a timestamp partition value that has no offset; null refuses one
  * @param discardedFeatures those of {@link #DISCARDABLE_FEATURES} that the user gives up
+ * @param ownCommentKeys the comments that the user has set; all others follow the source
  */
 public record SourceContext(
     SourceStorage storage,
@@ -29,6 +31,7 @@ public record SourceContext(
     @Nullable TableDefinition current,
     @Nullable ZoneId timeZone,
     Set<String> discardedFeatures,
+    Set<String> ownCommentKeys,
     Map<String, String> tableProperties) {
   /** The features that a table cannot keep, and that do not affect the source's current rows. */
   public static final List<String> DISCARDABLE_FEATURES =
@@ -39,6 +42,10 @@ public record SourceContext(
           "generated-columns",
           "identity-columns",
           "refs");
+
+  public static boolean isCommentKey(String key) {
+    return key.equals("comment") || key.startsWith(TableProperties.COMMENT_PREFIX);
+  }
 
   /** Refuses a source that uses {@code feature} in {@code usage}, unless the user discards it. */
   public void requireDiscarded(String feature, String usage) {
@@ -73,7 +80,12 @@ public record SourceContext(
       definition = definition.withLastFieldId(current.getLastFieldId());
     }
     Map<String, String> merged = new HashMap<>(properties);
-    merged.putAll(current == null ? Map.of() : TableProperties.updateColumnNames(current, schema));
+    if (current != null) {
+      merged.putAll(
+          Maps.filterKeys(
+              TableProperties.updateColumnNames(current, schema),
+              key -> !isCommentKey(key) || ownCommentKeys.contains(key)));
+    }
     merged.putAll(tableProperties);
     return definition.withProperties(merged);
   }

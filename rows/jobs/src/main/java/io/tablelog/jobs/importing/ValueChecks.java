@@ -1,16 +1,17 @@
-package io.tablelog.migration;
+package io.tablelog.jobs.importing;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.tablelog.parquet.store.Transfers.awaitResult;
+import static java.util.Objects.requireNonNull;
 
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PartitionField;
+import io.tablelog.core.schema.StatisticsPolicy;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
-import io.tablelog.migration.source.SourceStorage;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.batch.ScalarVector;
 import io.tablelog.parquet.format.Bounds;
@@ -18,6 +19,7 @@ import io.tablelog.parquet.format.ParquetField;
 import io.tablelog.parquet.format.ParquetFooter;
 import io.tablelog.parquet.read.DataFileReader;
 import io.tablelog.parquet.read.TableReader;
+import io.tablelog.parquet.store.FileStores;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -31,14 +33,14 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param lacksNan whether an inspection has shown that no bounds in the footer ignore a NaN
  */
-record ValueChecks(
-    SourceStorage storage,
+public record ValueChecks(
+    FileStores stores,
     TableDefinition definition,
     DataFile file,
     ParquetFooter footer,
     boolean lacksNan) {
   /** Throws {@link IllegalArgumentException} if a row lies outside the file's partition. */
-  void checkPartition() {
+  public void checkPartition() {
     List<PartitionField> fields = file.getPartition().getSpec().fields();
     for (int index = 0; index < fields.size(); index++) {
       PartitionField field = fields.get(index);
@@ -60,13 +62,13 @@ record ValueChecks(
   }
 
   /** Returns whether the declared statistics hold for all stored rows. */
-  boolean hasValidStatistics() {
+  public boolean hasValidStatistics() {
     return file.getStatistics().stream()
         .allMatch(declared -> isValid(declared, findActualStatistics(declared)));
   }
 
-  /** Returns the file with the actual statistics of the columns that have declared ones. */
-  DataFile correctStatistics() {
+  /** Returns the file with its actual statistics, which do not depend on the declared ones. */
+  public DataFile correctStatistics() {
     DataFile.Builder builder =
         DataFile.builder()
             .setPath(file.getPhysicalPath())
@@ -74,14 +76,20 @@ record ValueChecks(
             .setByteCount(file.getByteCount())
             .setRowCount(file.getPhysicalRowCount())
             .setHasFieldIds(file.hasFieldIds());
-    for (ColumnStatistics declared : file.getStatistics()) {
-      definition
-          .getSchema()
-          .findField(declared.fieldId())
-          .ifPresent(
-              column ->
-                  builder.addStatistics(
-                      Bounds.truncateBounds(findActualStatistics(declared), column.type())));
+    for (int fieldId :
+        StatisticsPolicy.listFieldIds(
+            definition.withPartitionSpec(file.getPartition().getSpec()))) {
+      Field column = definition.getSchema().getField(fieldId);
+      if (findStoredColumn(column).isPresent()) {
+        ColumnStatistics stored = readFooterStatistics(column);
+        boolean isComplete =
+            stored.nullCount() == file.getPhysicalRowCount()
+                || (stored.nullCount() >= 0
+                    && stored.nanCount() >= 0
+                    && stored.lowerBound() != null);
+        builder.addStatistics(
+            Bounds.truncateBounds(isComplete ? stored : scanColumn(column), column.type()));
+      }
     }
     return builder.build();
   }
@@ -128,11 +136,11 @@ record ValueChecks(
         && expected.equals(applyTransform(field, upper));
   }
 
-  private static Value applyTransform(PartitionField field, Value value) {
+  static Value applyTransform(PartitionField field, Value value) {
     return field.isIdentity() ? value : field.applyTransform(value);
   }
 
-  private Optional<ParquetField> findStoredColumn(Field column) {
+  Optional<ParquetField> findStoredColumn(Field column) {
     return footer.getRoot().findChild(column, definition, file.hasFieldIds());
   }
 
@@ -172,23 +180,30 @@ record ValueChecks(
         column.id(), summary.nullCount, summary.nanCount, summary.lower, summary.upper);
   }
 
+  /** Returns the first stored value of {@code column}, in a file that has rows. */
+  @Nullable Value readFirstValue(Field column) {
+    ScalarVector values =
+        (ScalarVector) requireNonNull(openColumn(column, 1).readBatch()).getColumn(0);
+    return values.isNull(0) ? null : values.getValue(0);
+  }
+
   /** Visits the stored values, also of deleted rows and of a partition column. */
   private void visitValues(Field column, Consumer<@Nullable Value> visitor) {
-    DataFileReader reader =
-        awaitResult(
-            new TableReader(
-                    definition,
-                    storage.resolveLocation(file.getPhysicalPath()).store(),
-                    storage.stores())
-                .openFile(
-                    file.toBuilder().setPartition(Partition.EMPTY).build(),
-                    List.of(column),
-                    RoaringBitmap.bitmapOfRange(0, file.getPhysicalRowCount())));
+    DataFileReader reader = openColumn(column, file.getPhysicalRowCount());
     for (RowBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
       ScalarVector values = (ScalarVector) batch.getColumn(0);
       for (int index = 0; index < batch.getRowCount(); index++) {
         visitor.accept(values.isNull(index) ? null : values.getValue(index));
       }
     }
+  }
+
+  private DataFileReader openColumn(Field column, long rowCount) {
+    return awaitResult(
+        new TableReader(definition, stores.resolveLocation(file.getPhysicalPath()).store(), stores)
+            .openFile(
+                file.toBuilder().setPartition(Partition.EMPTY).build(),
+                List.of(column),
+                RoaringBitmap.bitmapOfRange(0, rowCount)));
   }
 }

@@ -1,0 +1,46 @@
+package io.tablelog.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.tablelog.client.Catalog;
+import io.tablelog.maintenance.TableRepair;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
+
+class MigratedRepairTest extends MigrationTestBase {
+  @ParameterizedTest
+  @ValueSource(strings = {"delta", "iceberg3"})
+  void rebuildsALostBaselineFromTheMigratedFiles(String format) throws IOException {
+    TestSource source = createSource(format);
+    source.deleteRow(source.appendFile(1), 2);
+    source.appendFile(2);
+    if (source instanceof DeltaTestSource delta) {
+      Path path = Files.createDirectory(source.root.resolve("part=3")).resolve("0.parquet");
+      TestSource.runSql("COPY (SELECT 100::BIGINT AS id) TO '%s'".formatted(path));
+      delta.replaceFiles(
+          List.of(new TestSource.ModelFile(path, 3, 100, 1, new RoaringBitmap())), List.of());
+    }
+    migrateSource(source);
+    adoptSource(source);
+    deletePartition(2);
+    source.files = source.files.stream().filter(file -> file.part() != 2).toList();
+    loadTable().runCleanup(ERASURE);
+    Path root = Path.of(loadTable().getLocation());
+    catalog.close();
+    for (String name : List.of("baseline", "metadata")) {
+      MoreFiles.deleteRecursively(root.resolve(name), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    catalog = Catalog.openWarehouse(directory.resolve("warehouse").toString());
+
+    assertThat(new TableRepair(catalog, NAME).runRepair().filesWithoutStatisticsCount()).isZero();
+
+    source.assertSameRows(loadTable());
+  }
+}
