@@ -20,9 +20,13 @@ import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -31,36 +35,72 @@ public final class KeyLookup {
   private static final int READ_THREAD_COUNT = 32;
 
   private final TableReader reader;
-  private final List<Field> keyFields = new ArrayList<>();
-  private final List<Value> keyValues = new ArrayList<>();
+  private final List<Field> keyFields;
+  private final Set<List<Value>> keyValues = new HashSet<>();
+  private final List<Field> columns;
   private final Predicate predicate;
   private final Schema schema;
 
-  private KeyLookup(TableReader reader, Map<String, ?> key) {
-    checkArgument(!key.isEmpty(), "A lookup needs the value of at least one column");
+  private KeyLookup(
+      TableReader reader,
+      List<Field> keyFields,
+      Collection<? extends List<?>> keys,
+      List<Field> columns) {
+    checkArgument(!keyFields.isEmpty(), "A lookup needs the value of at least one column");
     this.reader = reader;
     this.schema = reader.getDefinition().getSchema();
-    List<Predicate> equalities = new ArrayList<>();
-    key.forEach(
-        (name, object) -> {
-          Field field = schema.getField(name);
-          checkArgument(
-              !field.type().isNested(), "Cannot look up by nested column '%s'", field.name());
-          checkArgument(object != null, "The value of key column '%s' is null", field.name());
-          Value value = JavaValues.encodeScalar(field, object);
-          keyFields.add(field);
-          keyValues.add(value);
-          equalities.add(Predicates.equal(field.name(), value));
-        });
-    this.predicate = Predicates.and(equalities);
+    this.keyFields = keyFields;
+    this.columns = columns;
+    for (List<?> key : keys) {
+      keyValues.add(
+          IntStream.range(0, keyFields.size())
+              .mapToObj(column -> encodeValue(keyFields.get(column), key.get(column)))
+              .toList());
+    }
+    this.predicate =
+        Predicates.and(
+            IntStream.range(0, keyFields.size())
+                .mapToObj(
+                    column ->
+                        Predicates.in(
+                            keyFields.get(column).name(),
+                            keyValues.stream().map(key -> key.get(column)).distinct().toList()))
+                .toList());
+  }
+
+  private static Value encodeValue(Field field, @Nullable Object object) {
+    checkArgument(!field.type().isNested(), "Cannot look up by nested column '%s'", field.name());
+    checkArgument(object != null, "The value of key column '%s' is null", field.name());
+    return JavaValues.encodeScalar(field, object);
   }
 
   /** Like {@link KeyedTable#lookUpRows}, for any retained {@code snapshot} of {@code table}. */
   public static List<Map<String, @Nullable Object>> findRows(
       Table table, Snapshot snapshot, FileStores fileStores, Map<String, ?> key) {
+    Schema schema = snapshot.getDefinition().getSchema();
+    return findRows(
+        table,
+        snapshot,
+        fileStores,
+        key.keySet().stream().map(schema::getField).toList(),
+        List.of(new ArrayList<>(key.values())),
+        schema.getFields());
+  }
+
+  /** Returns {@code columns} of the rows whose {@code keyFields} equal one of {@code keys}. */
+  public static List<Map<String, @Nullable Object>> findRows(
+      Table table,
+      Snapshot snapshot,
+      FileStores fileStores,
+      List<Field> keyFields,
+      Collection<? extends List<?>> keys,
+      List<Field> columns) {
     KeyLookup lookup =
         new KeyLookup(
-            new TableReader(snapshot.getDefinition(), table.getObjectStore(), fileStores), key);
+            new TableReader(snapshot.getDefinition(), table.getObjectStore(), fileStores),
+            keyFields,
+            keys,
+            columns);
     List<DataFile> files =
         snapshot.scanFiles(lookup.predicate).stream()
             .filter(file -> file.getLiveRowCount() > 0)
@@ -77,13 +117,13 @@ public final class KeyLookup {
       return List.of();
     }
     CompletableFuture<RoaringBitmap> vector = reader.getVectorReader().readVector(file);
-    DataFileReader candidates = reader.openRows(opened, schema.getFields(), matches);
+    DataFileReader candidates = reader.openRows(opened, columns, matches);
     RoaringBitmap deleted = Transfers.awaitResult(vector);
     List<Map<String, @Nullable Object>> rows = new ArrayList<>();
     candidates.readRows(
         (row, position) -> {
           if (!deleted.contains(position)) {
-            rows.add(RowMaps.exportRow(schema.getFields(), Arrays.asList(row)));
+            rows.add(RowMaps.exportRow(columns, Arrays.asList(row)));
           }
         });
     return rows;
@@ -107,12 +147,14 @@ public final class KeyLookup {
   }
 
   private boolean matchesRow(RowBatch batch, int rowIndex) {
-    for (int column = 0; column < keyValues.size(); column++) {
+    List<Value> key = new ArrayList<>(keyFields.size());
+    for (int column = 0; column < keyFields.size(); column++) {
       ScalarVector values = (ScalarVector) batch.getColumn(column);
-      if (values.isNull(rowIndex) || !values.getValue(rowIndex).equals(keyValues.get(column))) {
+      if (values.isNull(rowIndex)) {
         return false;
       }
+      key.add(values.getValue(rowIndex));
     }
-    return true;
+    return keyValues.contains(key);
   }
 }
