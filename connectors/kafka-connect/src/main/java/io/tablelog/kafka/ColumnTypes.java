@@ -1,7 +1,5 @@
 package io.tablelog.kafka;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.ListType;
@@ -23,6 +21,8 @@ final class ColumnTypes {
   static final String DEBEZIUM_MICROSECONDS = "io.debezium.time.MicroTimestamp";
   static final String DEBEZIUM_NANOSECONDS = "io.debezium.time.NanoTimestamp";
   static final String DEBEZIUM_DECIMAL = "io.debezium.data.VariableScaleDecimal";
+  static final String DEBEZIUM_ISO_DATE = "io.debezium.time.IsoDate";
+  static final String DEBEZIUM_ISO_TIMESTAMP = "io.debezium.time.IsoTimestamp";
   private static final String DEBEZIUM_ZONED_TIMESTAMP = "io.debezium.time.ZonedTimestamp";
 
   private ColumnTypes() {}
@@ -30,21 +30,23 @@ final class ColumnTypes {
   /** Throws {@link IllegalArgumentException} if no type holds all values of {@code schema}. */
   static Type chooseType(Schema schema) {
     String name = Objects.requireNonNullElse(schema.name(), "");
-    checkArgument(
-        !name.equals(Time.LOGICAL_NAME) && !name.equals(DEBEZIUM_DECIMAL),
-        "No column type corresponds to %s; add the column yourself, or convert the field",
-        name);
     return switch (name) {
-      case DATE, DEBEZIUM_DATE -> PrimitiveType.DATE;
+      case DATE, DEBEZIUM_DATE, DEBEZIUM_ISO_DATE -> PrimitiveType.DATE;
       case TIMESTAMP, DEBEZIUM_ZONED_TIMESTAMP -> PrimitiveType.TIMESTAMP;
-      case DEBEZIUM_MILLISECONDS, DEBEZIUM_MICROSECONDS, DEBEZIUM_NANOSECONDS ->
+      case DEBEZIUM_MILLISECONDS, DEBEZIUM_MICROSECONDS, DEBEZIUM_ISO_TIMESTAMP ->
           PrimitiveType.TIMESTAMP_NTZ;
-      case Decimal.LOGICAL_NAME ->
-          new DecimalType(
-              DecimalType.MAX_PRECISION,
-              Integer.parseInt(schema.parameters().get(Decimal.SCALE_FIELD)));
+      // No other type holds all of their values.
+      case Time.LOGICAL_NAME, DEBEZIUM_DECIMAL, DEBEZIUM_NANOSECONDS -> PrimitiveType.STRING;
+      case Decimal.LOGICAL_NAME -> chooseDecimalType(schema);
       default -> choosePhysicalType(schema);
     };
+  }
+
+  private static Type chooseDecimalType(Schema schema) {
+    int scale = Integer.parseInt(schema.parameters().get(Decimal.SCALE_FIELD));
+    return scale > DecimalType.MAX_PRECISION
+        ? PrimitiveType.STRING
+        : new DecimalType(DecimalType.MAX_PRECISION, Math.max(0, scale));
   }
 
   private static Type choosePhysicalType(Schema schema) {

@@ -15,19 +15,27 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
+import java.time.temporal.TemporalQuery;
 import java.util.Collection;
 import java.util.Date;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.data.Time;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +44,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConnectValues {
   private static final int OBJECT_BYTE_COUNT = 16;
+  private static final Pattern DECIMAL_TEXT = Pattern.compile("-?\\d{1,100}(\\.\\d{1,100})?");
+
+  /** Debezium's day numbers for PostgreSQL's infinite dates have overflowed into this year. */
+  private static final int INFINITE_DATE_YEAR = -5_877_611;
+
+  /** Debezium's microseconds for PostgreSQL's infinite timestamps. */
+  private static final List<Long> INFINITE_MICROSECONDS =
+      List.of(9_223_372_036_825_200_000L, -9_223_372_036_832_400_000L);
+
+  private static final Set<Instant> INFINITE_INSTANTS =
+      INFINITE_MICROSECONDS.stream()
+          .flatMap(
+              micros ->
+                  Stream.of(
+                      Instant.EPOCH.plusMillis(micros / 1000),
+                      // As nanoseconds, the amount overflows.
+                      Instant.EPOCH.plusNanos(micros * 1000)))
+          .collect(Collectors.toUnmodifiableSet());
 
   private ConnectValues() {}
 
@@ -53,9 +79,7 @@ final class ConnectValues {
                             () ->
                                 new IllegalArgumentException(
                                     "The table has no field '%s'".formatted(name)));
-                Schema schema =
-                    row instanceof Struct struct ? struct.schema().field(name).schema() : null;
-                converted.put(name, convertValue(field, schema, value));
+                converted.put(name, convertValue(field, findMemberSchema(row, name), value));
               }
             });
     return converted;
@@ -81,6 +105,20 @@ final class ConnectValues {
     return members;
   }
 
+  /** Returns the member {@code name}, or null unless {@code row} is a struct or a map with it. */
+  static @Nullable Object findMember(@Nullable Object row, String name) {
+    if (row instanceof Struct struct && struct.schema().field(name) != null) {
+      return struct.getWithoutDefault(name);
+    }
+    return row instanceof Map<?, ?> map ? map.get(name) : null;
+  }
+
+  static @Nullable Schema findMemberSchema(@Nullable Object row, String name) {
+    return row instanceof Struct struct && struct.schema().field(name) != null
+        ? struct.schema().field(name).schema()
+        : null;
+  }
+
   static @Nullable Object convertValue(
       Field field, @Nullable Schema schema, @Nullable Object value) {
     Type type = field.type();
@@ -101,6 +139,10 @@ final class ConnectValues {
                   convertValue(map.key(), schema == null ? null : schema.keySchema(), key),
                   convertValue(map.value(), schema == null ? null : schema.valueSchema(), item)));
       return converted;
+    } else if (type instanceof DecimalType
+        && value instanceof String text
+        && DECIMAL_TEXT.matcher(text).matches()) {
+      return new BigDecimal(text);
     } else if (schema == null && value instanceof Double number) {
       return convertTime(field, convertJsonNumber(field, number));
     } else if (schema == null && value instanceof Date date) {
@@ -110,7 +152,37 @@ final class ConnectValues {
           type == PrimitiveType.DATE && instant.equals(instant.truncatedTo(ChronoUnit.DAYS));
       return convertTime(field, isDate ? LocalDate.ofInstant(instant, ZoneOffset.UTC) : instant);
     }
-    return convertTime(field, decodeLogicalValue(schema, value));
+    // A string column stores the text of a logical type unchanged.
+    Object decoded =
+        type == PrimitiveType.STRING && value instanceof String
+            ? value
+            : decodeLogicalValue(schema, value);
+    checkArgument(
+        !isInfinite(decoded),
+        "Field '%s' has Debezium's encoding of PostgreSQL's infinity, which no column can hold",
+        field);
+    return type == PrimitiveType.STRING ? formatValue(decoded) : convertTime(field, decoded);
+  }
+
+  private static boolean isInfinite(Object value) {
+    if (value instanceof LocalDateTime time) {
+      return isInfinite(time.toInstant(ZoneOffset.UTC));
+    }
+    return value instanceof LocalDate date
+        ? date.getYear() == INFINITE_DATE_YEAR
+        : value instanceof Instant instant && INFINITE_INSTANTS.contains(instant);
+  }
+
+  /** Returns text for the values for which {@link ColumnTypes} chooses a string column. */
+  private static Object formatValue(Object value) {
+    if (value instanceof BigDecimal number) {
+      return number.toPlainString();
+    } else if (value instanceof LocalTime time) {
+      return DateTimeFormatter.ISO_LOCAL_TIME.format(time);
+    }
+    return value instanceof LocalDateTime time
+        ? DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time)
+        : value;
   }
 
   /** Without a schema, JsonConverter rounds each number with a fraction to the nearest double. */
@@ -164,6 +236,12 @@ final class ConnectValues {
       case ColumnTypes.DATE -> LocalDate.ofInstant(((Date) value).toInstant(), ZoneOffset.UTC);
       case ColumnTypes.TIMESTAMP -> ((Date) value).toInstant();
       case ColumnTypes.DEBEZIUM_DATE -> LocalDate.ofEpochDay((Integer) value);
+      case Time.LOGICAL_NAME -> LocalTime.ofInstant(((Date) value).toInstant(), ZoneOffset.UTC);
+      case ColumnTypes.DEBEZIUM_ISO_DATE ->
+          parseText(value, DateTimeFormatter.ISO_DATE, LocalDate::from);
+      // The text ends in Z, although the value has no zone.
+      case ColumnTypes.DEBEZIUM_ISO_TIMESTAMP ->
+          parseText(value, DateTimeFormatter.ISO_OFFSET_DATE_TIME, Instant::from);
       case ColumnTypes.DEBEZIUM_MILLISECONDS -> decodeLocalTime(value, ChronoUnit.MILLIS);
       case ColumnTypes.DEBEZIUM_MICROSECONDS -> decodeLocalTime(value, ChronoUnit.MICROS);
       case ColumnTypes.DEBEZIUM_NANOSECONDS -> decodeLocalTime(value, ChronoUnit.NANOS);
@@ -173,6 +251,14 @@ final class ConnectValues {
               ((Struct) value).getInt32("scale"));
       default -> value;
     };
+  }
+
+  private static Object parseText(Object text, DateTimeFormatter format, TemporalQuery<?> query) {
+    try {
+      return format.parse((String) text, query);
+    } catch (DateTimeParseException invalid) {
+      throw new IllegalArgumentException(invalid.getMessage(), invalid);
+    }
   }
 
   private static LocalDateTime decodeLocalTime(Object amount, ChronoUnit unit) {

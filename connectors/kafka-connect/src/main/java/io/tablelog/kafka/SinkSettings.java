@@ -7,6 +7,12 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
@@ -24,6 +30,9 @@ final class SinkSettings extends AbstractConfig {
 
   static final String ADD_COLUMNS = "tablelog.add-columns";
   static final String MODE = "tablelog.mode";
+  static final String REPLICA_IDENTITY = "tablelog.replica-identity";
+  private static final String ISOLATION_LEVEL = "consumer.override.isolation.level";
+  private static final String WORKER_ISOLATION_LEVEL = "tablelog.worker-isolation-level";
   private static final String WAREHOUSE = "tablelog.warehouse";
   private static final String TABLE = "tablelog.table";
   private static final String WRITER_ID = "tablelog.writer-id";
@@ -32,6 +41,8 @@ final class SinkSettings extends AbstractConfig {
   private static final String TOPIC_TABLE_PREFIX = "tablelog.table.";
   private static final String ADMIN_PREFIX = "tablelog.admin.";
   private static final String ENVIRONMENT_PREFIX = "tablelog.environment.";
+  private static final Pattern JSON_CONVERTER = Pattern.compile("(.*\\.)?Json(Converter)?");
+  private static final Pattern PARTITION = Pattern.compile("([^:]+):(\\d{1,9})");
 
   static final ConfigDef DEFINITION =
       new ConfigDef()
@@ -53,7 +64,7 @@ final class SinkSettings extends AbstractConfig {
               ADMIN_PREFIX + "bootstrap.servers",
               ConfigDef.Type.STRING,
               Importance.HIGH,
-              "The brokers of the topics, from which the sink reads the topics' ids.")
+              "The brokers of the topics, with which the sink checks its offsets.")
           .define(
               WRITER_ID,
               ConfigDef.Type.STRING,
@@ -78,10 +89,26 @@ final class SinkSettings extends AbstractConfig {
               ConfigDef.Type.STRING,
               "__debezium_unavailable_value",
               Importance.LOW,
-              "Debezium's placeholder for an unchanged large value.");
+              "Debezium's placeholder for an unchanged large value.")
+          .define(
+              REPLICA_IDENTITY,
+              ConfigDef.Type.STRING,
+              "unknown",
+              ConfigDef.ValidString.in("unknown", "default", "full"),
+              Importance.MEDIUM,
+              "The replica identity of the PostgreSQL tables that Debezium captures.")
+          .define(
+              WORKER_ISOLATION_LEVEL,
+              ConfigDef.Type.STRING,
+              null,
+              Importance.LOW,
+              "The workers' consumer.isolation.level, if they allow no override.");
+
+  private final Map<String, String> properties;
 
   SinkSettings(Map<String, String> properties) {
     super(DEFINITION, properties, /* doLog= */ false);
+    this.properties = properties;
     for (String name : properties.keySet()) {
       if (name.startsWith("tablelog.")
           && !DEFINITION.names().contains(name)
@@ -91,6 +118,79 @@ final class SinkSettings extends AbstractConfig {
         throw new ConfigException("The setting " + name + " is unknown");
       }
     }
+    var unused = getIsolationLevel();
+  }
+
+  IsolationLevel getIsolationLevel() {
+    String level = properties.getOrDefault(ISOLATION_LEVEL, getString(WORKER_ISOLATION_LEVEL));
+    if (level == null) {
+      throw new ConfigException(
+          "Set %s=read_committed. By default, Connect also delivers the records of aborted transactions"
+              .formatted(ISOLATION_LEVEL));
+    }
+    return IsolationLevel.valueOf(level.strip().toUpperCase(Locale.ROOT));
+  }
+
+  String getGroupId() {
+    return properties.getOrDefault(
+        "consumer.override.group.id", "connect-" + properties.get("name"));
+  }
+
+  boolean declaresFullIdentity() {
+    return getString(REPLICA_IDENTITY).equals("full");
+  }
+
+  boolean declaresDefaultIdentity() {
+    return getString(REPLICA_IDENTITY).equals("default");
+  }
+
+  /**
+   * Returns whether the converter of {@code part}, "key" or "value", may be a JsonConverter with
+   * its default handling of nulls. Connect applies a connector's converter settings only together
+   * with its class.
+   */
+  boolean mayReplaceNulls(String part) {
+    String converter = properties.get(part + ".converter");
+    return converter == null
+        || (JSON_CONVERTER.matcher(converter.strip()).matches()
+            && !properties.containsKey(part + ".converter.replace.null.with.default"));
+  }
+
+  /** Returns whether a transform of this connector replaces Debezium's events with their rows. */
+  boolean flattensEvents() {
+    return properties.containsValue("io.debezium.transforms.ExtractNewRecordState");
+  }
+
+  boolean hasDeadLetterQueue() {
+    return !properties.getOrDefault("errors.deadletterqueue.topic.name", "").isBlank();
+  }
+
+  boolean readsTopic(String topic) {
+    String pattern = properties.getOrDefault("topics.regex", "").strip();
+    return pattern.isEmpty()
+        ? Splitter.on(',')
+            .trimResults()
+            .splitToList(properties.getOrDefault("topics", ""))
+            .contains(topic)
+        : topic.matches(pattern);
+  }
+
+  boolean hasTable(String topic) {
+    return getString(TABLE) != null || properties.containsKey(TOPIC_TABLE_PREFIX + topic);
+  }
+
+  /** Returns the tables to which a topic of the connector may belong. */
+  Set<String> listTableNames() {
+    Set<String> names = new TreeSet<>();
+    Optional.ofNullable(getString(TABLE)).ifPresent(names::add);
+    originalsWithPrefix(TOPIC_TABLE_PREFIX)
+        .forEach(
+            (topic, table) -> {
+              if (readsTopic(topic)) {
+                names.add(table.toString());
+              }
+            });
+    return names;
   }
 
   Mode getMode() {
@@ -106,7 +206,7 @@ final class SinkSettings extends AbstractConfig {
   }
 
   boolean toleratesErrors() {
-    return "all".equalsIgnoreCase(originalsStrings().get("errors.tolerance"));
+    return "all".equalsIgnoreCase(properties.get("errors.tolerance"));
   }
 
   String getUnavailableValue() {
@@ -114,7 +214,7 @@ final class SinkSettings extends AbstractConfig {
   }
 
   String getTableName(String topic) {
-    String table = originalsStrings().getOrDefault(TOPIC_TABLE_PREFIX + topic, getString(TABLE));
+    String table = properties.getOrDefault(TOPIC_TABLE_PREFIX + topic, getString(TABLE));
     if (table == null) {
       throw new ConfigException(
           "Topic %s has no table; set %s or %s%s"
@@ -125,7 +225,19 @@ final class SinkSettings extends AbstractConfig {
 
   /** A topic's name has no colon, so different arguments give different ids. */
   String getWriterId(TopicPartition partition) {
-    return "kafka:%s:%s:%s".formatted(getWriterName(), partition.topic(), partition.partition());
+    return getWriterPrefix() + partition.topic() + ":" + partition.partition();
+  }
+
+  String getWriterPrefix() {
+    return "kafka:" + getWriterName() + ":";
+  }
+
+  /** The inverse of {@link #getWriterId}, for a {@code writerId} with {@link #getWriterPrefix}. */
+  Optional<TopicPartition> findPartition(String writerId) {
+    Matcher matcher = PARTITION.matcher(writerId.substring(getWriterPrefix().length()));
+    return matcher.matches()
+        ? Optional.of(new TopicPartition(matcher.group(1), Integer.parseInt(matcher.group(2))))
+        : Optional.empty();
   }
 
   Map<String, Object> getAdminProperties() {
@@ -155,6 +267,6 @@ final class SinkSettings extends AbstractConfig {
   }
 
   private String getWriterName() {
-    return Objects.requireNonNullElse(getString(WRITER_ID), originalsStrings().get("name"));
+    return Objects.requireNonNullElse(getString(WRITER_ID), properties.get("name"));
   }
 }

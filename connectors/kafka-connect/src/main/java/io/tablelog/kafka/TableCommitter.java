@@ -1,23 +1,28 @@
 package io.tablelog.kafka;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.Append;
 import io.tablelog.client.BatchGroups;
 import io.tablelog.client.Committed;
 import io.tablelog.client.GroupedBatch;
+import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.kafka.ChangeResolver.DecodedRecord;
+import io.tablelog.kafka.PartitionBuffer.Batch;
+import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.write.TableWriter;
 import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.sequencer.ChangeBatch;
-import io.tablelog.sequencer.ChangeBatchBuilder;
 import io.tablelog.sequencer.KeyedTable;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
@@ -29,20 +34,61 @@ record TableCommitter(Table table, SinkSettings settings, InvalidRecords invalid
   static final String APPEND_OPERATION = "append";
   private static final Logger LOG = LoggerFactory.getLogger(TableCommitter.class);
 
-  /** Returns false if another task had committed one of the batches. */
+  /** Half of the limit of one change batch, because an update of a key changes two rows. */
+  private static final int MAX_PARTITION_COUNT = 5000;
+
+  /** Commits {@code batches}, which have no rows, as one group. */
+  @CanIgnoreReturnValue
+  static Committed commitEmptyBatches(Table table, List<GroupedBatch> batches) {
+    try (Append append = table.beginAppend()) {
+      return BatchGroups.awaitCommit(BatchGroups.commitAppend(append, batches));
+    }
+  }
+
+  /** Commits batches without records. Returns false if another task had committed them. */
+  boolean commitOffsets(List<Batch> batches) {
+    return batches.isEmpty()
+        || recordCommits(batches, List.of(commitEmptyBatches(table, createAppends(batches))));
+  }
+
+  /** Empties {@code buffers}. Returns false if another task had committed one of the batches. */
   boolean commitBuffers(List<PartitionBuffer> buffers) {
     if (settings.addsColumns()) {
       addColumns(buffers);
     }
-    List<Committed> commits =
-        settings.getMode() == SinkSettings.Mode.APPEND
-            ? List.of(appendRows(buffers))
-            : applyChanges(buffers);
-    return commits.stream().noneMatch(Committed::duplicate);
+    if (settings.getMode() == SinkSettings.Mode.APPEND) {
+      List<Batch> batches =
+          buffers.stream()
+              .map(buffer -> buffer.createBatch(buffer.getRecords().size(), SourcePosition.NONE))
+              .toList();
+      return recordCommits(batches, List.of(appendRows(batches)));
+    }
+    for (List<PartitionBuffer> remaining = buffers;
+        !remaining.isEmpty();
+        remaining = buffers.stream().filter(buffer -> !buffer.getRecords().isEmpty()).toList()) {
+      if (!applyChanges(remaining)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean recordCommits(List<Batch> batches, List<Committed> commits) {
+    boolean isNew = commits.stream().noneMatch(Committed::duplicate);
+    if (isNew) {
+      batches.forEach(Batch::recordCommit);
+    }
+    return isNew;
+  }
+
+  private static List<GroupedBatch> createAppends(List<Batch> batches) {
+    return batches.stream()
+        .map(batch -> StoredPosition.createAppend(batch.getId(), batch.getPreviousBatch()))
+        .toList();
   }
 
   /** All partitions share their files, so they commit as one group. */
-  private Committed appendRows(List<PartitionBuffer> buffers) {
+  private Committed appendRows(List<Batch> batches) {
     var unused = table.getSnapshot();
     try (Append append = table.beginAppend()) {
       TableDefinition definition = append.getDefinition();
@@ -54,55 +100,85 @@ record TableCommitter(Table table, SinkSettings settings, InvalidRecords invalid
               append.getFileAllocator()::allocatePath,
               WriterOptions.DEFAULT)) {
         writer.shareMemoryLimit();
-        for (PartitionBuffer buffer : buffers) {
+        for (Batch batch : batches) {
           // A failure of the writer must not be taken for an invalid record.
           List<@Nullable Object[]> rows = new ArrayList<>();
-          decodeRecords(buffer, record -> rows.add(decoder.decodeRow(record)));
+          for (SinkRecord record : batch.buffer().getRecords()) {
+            reportIfInvalid(record, () -> rows.add(decoder.decodeRow(record)));
+          }
           rows.forEach(writer::writeRow);
         }
         append.addFiles(writer.finishFiles());
       }
       invalidRecords.awaitReports();
-      return BatchGroups.awaitCommit(
-          BatchGroups.commitAppend(
-              append,
-              buffers.stream()
-                  .map(
-                      buffer ->
-                          GroupedBatch.of(buffer.getBatch(), APPEND_OPERATION)
-                              .withPredecessor(buffer.getPreviousBatch()))
-                  .toList()));
+      return BatchGroups.awaitCommit(BatchGroups.commitAppend(append, createAppends(batches)));
     }
   }
 
-  private List<Committed> applyChanges(List<PartitionBuffer> buffers) {
-    TableDefinition definition = table.getSnapshot().getDefinition();
-    RecordDecoder decoder = new RecordDecoder(settings, definition);
-    List<ChangeBatch> batches = new ArrayList<>();
-    for (PartitionBuffer buffer : buffers) {
-      ChangeBatchBuilder changes = ChangeBatch.builder(definition);
-      decodeRecords(buffer, record -> decoder.addChanges(record, changes));
-      batches.add(changes.build());
+  /** Commits the first records of {@code buffers}, up to {@link #MAX_PARTITION_COUNT}. */
+  private boolean applyChanges(List<PartitionBuffer> buffers) {
+    Snapshot snapshot = table.getSnapshot();
+    Set<Object> partitions = new HashSet<>();
+    List<Batch> batches = new ArrayList<>();
+    List<ChangeBatch> changes = new ArrayList<>();
+    try (FileStores fileStores = new FileStores(settings.getEnvironment())) {
+      for (PartitionBuffer buffer : buffers) {
+        if (partitions.size() < MAX_PARTITION_COUNT) {
+          List<DecodedRecord> decoded = new ArrayList<>();
+          batches.add(decodeChanges(snapshot.getDefinition(), buffer, partitions, decoded));
+          changes.add(
+              ChangeResolver.buildBatch(table, snapshot, fileStores, invalidRecords, decoded));
+        }
+      }
     }
     invalidRecords.awaitReports();
     KeyedTable keyedTable = KeyedTable.of(table, settings.getEnvironment());
     List<CompletableFuture<Committed>> commits = new ArrayList<>();
-    for (PartitionBuffer buffer : buffers) {
+    for (Batch batch : batches) {
       commits.add(
           keyedTable.commitBatchAsync(
-              batches.get(commits.size()), buffer.getBatch(), buffer.getPreviousBatch()));
+              changes.get(commits.size()), batch.getId(), batch.getPreviousBatch()));
     }
     BatchGroups.awaitCommit(CompletableFuture.allOf(commits.toArray(CompletableFuture<?>[]::new)));
-    return commits.stream().map(CompletableFuture::join).toList();
+    return recordCommits(batches, commits.stream().map(CompletableFuture::join).toList());
   }
 
-  private void decodeRecords(PartitionBuffer buffer, Consumer<SinkRecord> decodeRecord) {
-    for (SinkRecord record : buffer.getRecords()) {
-      try {
-        decodeRecord.accept(record);
-      } catch (IllegalArgumentException invalid) {
-        invalidRecords.reportRecord(record, invalid);
-      }
+  /** Adds to {@code decoded} and {@code partitions}, and returns the batch of those records. */
+  private Batch decodeChanges(
+      TableDefinition definition,
+      PartitionBuffer buffer,
+      Set<Object> partitions,
+      List<DecodedRecord> decoded) {
+    ChangeDecoder decoder = new ChangeDecoder(settings, definition, buffer);
+    SourcePosition reached = buffer.getStoredRange().sourcePosition();
+    int recordCount = 0;
+    while (recordCount < buffer.getRecords().size() && partitions.size() < MAX_PARTITION_COUNT) {
+      SinkRecord record = buffer.getRecords().get(recordCount++);
+      SourcePosition position =
+          settings.getMode() == SinkSettings.Mode.DEBEZIUM
+              ? SourcePosition.readPosition(record)
+              : SourcePosition.NONE;
+      boolean isRepeated = position.isRepeatedAfter(reached);
+      reached = reached.advanceTo(position);
+      reportIfInvalid(
+          record,
+          () ->
+              decoder
+                  .decodeChange(record)
+                  .ifPresent(
+                      change -> {
+                        partitions.add(decoder.identifyPartition(change));
+                        decoded.add(new DecodedRecord(record, change, isRepeated));
+                      }));
+    }
+    return buffer.createBatch(recordCount, reached);
+  }
+
+  private void reportIfInvalid(SinkRecord record, Runnable decodeRecord) {
+    try {
+      decodeRecord.run();
+    } catch (IllegalArgumentException invalid) {
+      invalidRecords.reportRecord(record, invalid);
     }
   }
 

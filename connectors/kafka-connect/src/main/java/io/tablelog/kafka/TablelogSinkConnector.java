@@ -1,19 +1,13 @@
 package io.tablelog.kafka;
 
 import com.google.common.io.Resources;
-import io.tablelog.client.Append;
-import io.tablelog.client.BatchGroups;
 import io.tablelog.client.Catalog;
-import io.tablelog.client.GroupedBatch;
-import io.tablelog.client.Table;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.connect.connector.Task;
@@ -69,37 +63,9 @@ public final class TablelogSinkConnector extends SinkConnector {
       Map<String, String> properties, Map<TopicPartition, @Nullable Long> offsets) {
     SinkSettings settings = new SinkSettings(properties);
     try (Catalog catalog = settings.openCatalog();
-        TopicIds topicIds = TopicIds.connectBrokers(settings)) {
-      storeOffsets(settings, catalog, topicIds, offsets);
+        Brokers brokers = new KafkaBrokers(settings)) {
+      OffsetEditor.storeOffsets(settings, catalog, brokers, offsets);
     }
     return true;
-  }
-
-  /** Commits an empty batch for each partition. A null offset defers to the consumer group. */
-  static void storeOffsets(
-      SinkSettings settings,
-      Catalog catalog,
-      TopicIds topicIds,
-      Map<TopicPartition, @Nullable Long> offsets) {
-    offsets.forEach(
-        (partition, offset) -> {
-          String topic = partition.topic();
-          String sourceId =
-              offset == null
-                  ? StoredPosition.NO_OFFSET
-                  : StoredPosition.formatSourceId(
-                      Objects.requireNonNull(topicIds.readIds(Set.of(topic)).get(topic)),
-                      offset,
-                      offset);
-          Table table = catalog.loadTable(settings.getTableName(topic));
-          StoredPosition position =
-              StoredPosition.readPosition(table, settings.getWriterId(partition));
-          GroupedBatch batch =
-              GroupedBatch.of(position.createNextBatch(sourceId), TableCommitter.APPEND_OPERATION)
-                  .withPredecessor(position.lastBatch());
-          try (Append append = table.beginAppend()) {
-            BatchGroups.awaitCommit(BatchGroups.commitAppend(append, List.of(batch)));
-          }
-        });
   }
 }

@@ -1,8 +1,8 @@
 package io.tablelog.kafka;
 
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import io.tablelog.client.BatchReusedException;
@@ -20,10 +20,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
@@ -42,22 +45,29 @@ public final class TablelogSinkTask extends SinkTask {
   private static final Logger LOG = LoggerFactory.getLogger(TablelogSinkTask.class);
   private static final long MAX_BUFFERED_BYTE_COUNT = 32 << 20;
   private static final long RETRY_DELAY_MS = 1000;
+  private static final long IDLE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /**
+   * Connect does not commit an offset that equals the one of a seek, unless its metadata differs.
+   */
+  private static final String OFFSET_METADATA = "tablelog";
 
   /** What {@link #start} opens. */
   private record Resources(
-      SinkSettings settings, Catalog catalog, TopicIds topicIds, InvalidRecords invalidRecords) {}
+      SinkSettings settings, Catalog catalog, Brokers brokers, InvalidRecords invalidRecords) {}
 
-  private final Function<SinkSettings, TopicIds> connectBrokers;
+  private final Function<SinkSettings, Brokers> connectBrokers;
   private final Map<TopicPartition, PartitionBuffer> buffers = new HashMap<>();
   private final Map<String, Table> tables = new HashMap<>();
   private @Nullable Resources resources;
   private long commitDeadlineNanos;
+  private long idleCheckDeadlineNanos = System.nanoTime();
 
   public TablelogSinkTask() {
-    this(TopicIds::connectBrokers);
+    this(KafkaBrokers::new);
   }
 
-  TablelogSinkTask(Function<SinkSettings, TopicIds> connectBrokers) {
+  TablelogSinkTask(Function<SinkSettings, Brokers> connectBrokers) {
     this.connectBrokers = connectBrokers;
   }
 
@@ -74,7 +84,7 @@ public final class TablelogSinkTask extends SinkTask {
             settings,
             settings.openCatalog(),
             connectBrokers.apply(settings),
-            new InvalidRecords(context.errantRecordReporter(), settings.toleratesErrors()));
+            new InvalidRecords(context.errantRecordReporter(), settings));
   }
 
   @Override
@@ -82,7 +92,9 @@ public final class TablelogSinkTask extends SinkTask {
     SinkSettings settings = getResources().settings();
     partitions.forEach(
         partition -> buffers.put(partition, new PartitionBuffer(settings.getWriterId(partition))));
-    loadPositions(partitions);
+    loadPositions(Maps.filterKeys(buffers, Set.copyOf(partitions)::contains));
+    requestConsumedOffsets();
+    scheduleNextCall();
   }
 
   @Override
@@ -91,19 +103,26 @@ public final class TablelogSinkTask extends SinkTask {
       commitDeadlineNanos =
           System.nanoTime() + getResources().settings().getCommitInterval().toNanos();
     }
+    buffers.values().forEach(PartitionBuffer::recordPoll);
     for (SinkRecord record : records) {
       getBuffer(new TopicPartition(record.originalTopic(), record.originalKafkaPartition()))
           .addRecord(record);
     }
-    long remainingMs = TimeUnit.NANOSECONDS.toMillis(commitDeadlineNanos - System.nanoTime());
-    if (remainingMs <= 0 || countBufferedBytes() >= MAX_BUFFERED_BYTE_COUNT) {
-      commitBuffers();
-    } else if (countBufferedBytes() > 0) {
-      // Connect otherwise makes no call until another record arrives or it commits offsets.
-      context.timeout(remainingMs);
+    commitTables(PartitionBuffer::needsStartBatch, TablelogSinkTask::commitStartOffsets);
+    if (System.nanoTime() - commitDeadlineNanos >= 0
+        || countBufferedBytes() >= MAX_BUFFERED_BYTE_COUNT) {
+      commitTables(buffer -> !buffer.getRecords().isEmpty(), TablelogSinkTask::commitRecords);
+    }
+    if (buffers.values().stream().anyMatch(PartitionBuffer::isIdle)) {
+      commitTables(PartitionBuffer::isIdle, TablelogSinkTask::commitIdleOffsets);
+      idleCheckDeadlineNanos = System.nanoTime() + IDLE_CHECK_INTERVAL_NANOS;
+    }
+    if (System.nanoTime() - idleCheckDeadlineNanos >= 0) {
+      requestConsumedOffsets();
     }
     // A seek applies to the next poll, so it must follow the last of these records.
-    loadPositions(selectPartitions(buffer -> !buffer.hasPosition()));
+    loadPositions(selectBuffers(buffer -> !buffer.hasPosition()));
+    scheduleNextCall();
   }
 
   /** The consumer group's offsets only show the lag, once a partition has a batch. */
@@ -111,12 +130,20 @@ public final class TablelogSinkTask extends SinkTask {
   public Map<TopicPartition, OffsetAndMetadata> preCommit(
       Map<TopicPartition, OffsetAndMetadata> consumedOffsets) {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-    Maps.filterKeys(buffers, consumedOffsets::containsKey)
+    Maps.filterKeys(consumedOffsets, buffers::containsKey)
         .forEach(
-            (partition, buffer) ->
-                buffer
-                    .findCommittedOffset()
-                    .ifPresent(offset -> offsets.put(partition, new OffsetAndMetadata(offset))));
+            (partition, consumed) -> {
+              PartitionBuffer buffer = getBuffer(partition);
+              buffer.recordConsumedOffset(consumed.offset());
+              buffer
+                  .findStoredRange()
+                  .map(range -> Math.min(range.endOffset(), consumed.offset()))
+                  .ifPresent(
+                      offset ->
+                          offsets.put(partition, new OffsetAndMetadata(offset, OFFSET_METADATA)));
+            });
+    // A failure here would make Connect rewind, so the next call of put uses these offsets.
+    context.timeout(1);
     return offsets;
   }
 
@@ -129,52 +156,101 @@ public final class TablelogSinkTask extends SinkTask {
   public void stop() {
     if (resources != null) {
       resources.catalog().close();
-      resources.topicIds().close();
+      resources.brokers().close();
     }
   }
 
-  private void loadPositions(Collection<TopicPartition> partitions) {
-    if (partitions.isEmpty()) {
+  /** Makes Connect call {@link #preCommit}, which alone shows where an idle partition is. */
+  private void requestConsumedOffsets() {
+    context.requestCommit();
+    idleCheckDeadlineNanos = System.nanoTime() + IDLE_CHECK_INTERVAL_NANOS;
+  }
+
+  /** Connect otherwise makes no call until another record arrives or it commits offsets. */
+  private void scheduleNextCall() {
+    long nowNanos = System.nanoTime();
+    long delayMs = TimeUnit.NANOSECONDS.toMillis(idleCheckDeadlineNanos - nowNanos);
+    if (countBufferedBytes() > 0) {
+      delayMs = Math.min(delayMs, TimeUnit.NANOSECONDS.toMillis(commitDeadlineNanos - nowNanos));
+    }
+    if (!buffers.values().stream().allMatch(PartitionBuffer::hasPosition)) {
+      delayMs = Math.min(delayMs, RETRY_DELAY_MS);
+    }
+    context.timeout(Math.max(1, delayMs));
+  }
+
+  private void loadPositions(Map<TopicPartition, PartitionBuffer> selected) {
+    if (selected.isEmpty()) {
       return;
     }
+    Brokers brokers = getResources().brokers();
+    Supplier<Map<TopicPartition, Long>> groupOffsets = Suppliers.memoize(brokers::readGroupOffsets);
     try {
-      Map<String, String> topicIds = readTopicIds(partitions);
-      for (TopicPartition partition : partitions) {
-        getBuffer(partition)
-            .loadPosition(
-                loadTable(getTableName(partition)),
-                Objects.requireNonNull(topicIds.get(partition.topic())))
-            .ifPresent(offset -> context.offset(partition, offset));
-      }
+      Map<String, String> topicIds = new PositionChecks(brokers, selected).readTopicIds();
+      selected.forEach(
+          (partition, buffer) ->
+              buffer
+                  .loadPosition(
+                      loadTable(getTableName(partition)),
+                      Objects.requireNonNull(topicIds.get(partition.topic())),
+                      () -> Optional.ofNullable(groupOffsets.get().get(partition)))
+                  .ifPresent(offset -> context.offset(partition, offset)));
     } catch (RuntimeException failure) {
       requireRecoverable(failure);
-      context.timeout(RETRY_DELAY_MS);
     }
   }
 
-  private void commitBuffers() {
-    selectPartitions(buffer -> !buffer.getRecords().isEmpty()).stream()
+  /**
+   * Runs {@code commit} for the selected buffers of each table, and discards them unless it
+   * succeeds.
+   */
+  private void commitTables(
+      Predicate<PartitionBuffer> isSelected, BiPredicate<TableCommitter, PositionChecks> commit) {
+    Resources open = getResources();
+    selectBuffers(isSelected).keySet().stream()
         .collect(groupingBy(this::getTableName))
-        .forEach(this::commitTable);
+        .forEach(
+            (tableName, partitions) -> {
+              Map<TopicPartition, PartitionBuffer> selected =
+                  Maps.toMap(partitions, this::getBuffer);
+              boolean isCommitted = false;
+              try {
+                isCommitted =
+                    commit.test(
+                        new TableCommitter(
+                            loadTable(tableName), open.settings(), open.invalidRecords()),
+                        new PositionChecks(open.brokers(), selected));
+              } catch (RuntimeException failure) {
+                requireRecoverable(failure);
+              }
+              if (!isCommitted) {
+                selected.values().forEach(PartitionBuffer::discardPosition);
+              }
+            });
   }
 
-  private void commitTable(String tableName, List<TopicPartition> partitions) {
-    List<PartitionBuffer> selected = partitions.stream().map(this::getBuffer).toList();
-    boolean isCommitted = false;
-    try {
-      Map<String, String> topicIds = readTopicIds(partitions);
-      for (TopicPartition partition : partitions) {
-        getBuffer(partition).checkTopicId(Objects.requireNonNull(topicIds.get(partition.topic())));
-      }
-      isCommitted =
-          new TableCommitter(
-                  loadTable(tableName), getResources().settings(), getResources().invalidRecords())
-              .commitBuffers(selected);
-    } catch (RuntimeException failure) {
-      requireRecoverable(failure);
-    }
-    selected.forEach(
-        isCommitted ? PartitionBuffer::recordCommit : PartitionBuffer::discardPosition);
+  /** The next task must not choose another start, as it would with auto.offset.reset=latest. */
+  private static boolean commitStartOffsets(TableCommitter committer, PositionChecks checks) {
+    checks.checkTopicIds();
+    return committer.commitOffsets(
+        checks.buffers().values().stream().map(PartitionBuffer::createStartBatch).toList());
+  }
+
+  private static boolean commitRecords(TableCommitter committer, PositionChecks checks) {
+    checks.checkRecords();
+    return committer.commitBuffers(List.copyOf(checks.buffers().values()));
+  }
+
+  private static boolean commitIdleOffsets(TableCommitter committer, PositionChecks checks) {
+    Table table = committer.table();
+    // A further batch would hide from the next task that a restore undid the last one.
+    return committer.commitOffsets(
+        checks.checkIdlePartitions().stream()
+            .filter(
+                batch ->
+                    table.findLastBatch(batch.buffer().getWriterId()).stream()
+                        .allMatch(last -> table.findUndoingRestore(last.version()).isEmpty()))
+            .toList());
   }
 
   private static void requireRecoverable(RuntimeException failure) {
@@ -201,14 +277,9 @@ public final class TablelogSinkTask extends SinkTask {
                     || (cause instanceof StorageException storage && storage.isRetryable()));
   }
 
-  private Map<String, String> readTopicIds(Collection<TopicPartition> partitions) {
-    return getResources()
-        .topicIds()
-        .readIds(partitions.stream().map(TopicPartition::topic).collect(toSet()));
-  }
-
-  private Set<TopicPartition> selectPartitions(Predicate<PartitionBuffer> isSelected) {
-    return Set.copyOf(Maps.filterValues(buffers, isSelected::test).keySet());
+  private Map<TopicPartition, PartitionBuffer> selectBuffers(
+      Predicate<PartitionBuffer> isSelected) {
+    return Map.copyOf(Maps.filterValues(buffers, isSelected::test));
   }
 
   private long countBufferedBytes() {

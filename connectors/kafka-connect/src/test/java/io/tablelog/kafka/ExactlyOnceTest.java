@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.Backup;
+import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.ReplicaPromotion;
 import io.tablelog.core.schema.PrimitiveType;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExactlyOnceTest extends SinkFixture {
   private static final int KEY_COUNT = 12;
@@ -50,13 +52,11 @@ class ExactlyOnceTest extends SinkFixture {
       }
     }
     AtomicBoolean hasOutages = new AtomicBoolean(true);
-    TopicIds available = topicIds;
-    topicIds =
-        topics -> {
+    brokers.injectFault =
+        () -> {
           if (hasOutages.get() && random.nextInt(6) == 0) {
             throw new TimeoutException("The brokers are down");
           }
-          return available.readIds(topics);
         };
     List<SimulatedWorker> workers = List.of(startWorker(), startWorker(), startWorker());
 
@@ -92,8 +92,7 @@ class ExactlyOnceTest extends SinkFixture {
 
     worker.drainRecords();
 
-    assertThat(worker.task.preCommit(Map.of(PARTITION, new OffsetAndMetadata(3))))
-        .isEqualTo(Map.of(PARTITION, new OffsetAndMetadata(1)));
+    assertThat(worker.reportOffsets()).isEqualTo(Map.of(PARTITION, 1L));
     assertThat(lookUpRows(2)).isEmpty();
   }
 
@@ -104,7 +103,7 @@ class ExactlyOnceTest extends SinkFixture {
     SimulatedWorker running = startWorker();
     running.drainRecords();
     log.clear();
-    topicId = "second-id";
+    brokers.topicId = "second-id";
     produceValue(Map.of("id", 2));
     produceValue(Map.of("id", 3));
 
@@ -163,15 +162,7 @@ class ExactlyOnceTest extends SinkFixture {
     createTable("append", "id bigint");
     produceValue(Map.of("id", 1));
     produceValue(Map.of("id", 2));
-    try (Catalog source = catalog) {
-      catalog = Catalog.openWarehouse(directory.toString());
-      try (Backup backup = Backup.openBackup(source, "users", catalog)) {
-        backup.copyChanges();
-      }
-    }
-    ReplicaPromotion.findReplica(catalog, "users").promoteWithoutFence();
-    table = catalog.loadTable("users");
-    properties.put("tablelog.warehouse", directory.toString());
+    promoteReplica(directory);
     List<SinkRecord> afterGroupOffset = log.get(PARTITION).subList(1, 2);
 
     assertThatThrownBy(() -> startWorker().task.put(afterGroupOffset))
@@ -182,11 +173,304 @@ class ExactlyOnceTest extends SinkFixture {
     assertThat(List.of(1, 2)).allSatisfy(id -> assertThat(lookUpRows(id)).hasSize(1));
   }
 
+  @Test
+  void refusesToSkipRecordsThatRetentionDeleted() {
+    createTable("append", "id bigint");
+    produceIds(1, 2);
+    startWorker().drainRecords();
+    produceIds(3, 4);
+    brokers.startOffsets.put(PARTITION, 6L);
+    SimulatedWorker idle = startWorker();
+    idle.pollRecords(0);
+
+    assertThatThrownBy(idle::passIdleInterval).hasMessageContaining("has deleted");
+    assertThatThrownBy(startWorker()::drainRecords).hasMessageContaining("has deleted");
+    assertThat(lookUpRows(4)).isEmpty();
+    storeOffset(6L);
+    startWorker().drainRecords();
+    assertThat(lookUpRows(4)).hasSize(1);
+  }
+
+  @Test
+  void continuesAfterRetentionDeletedOnlyMarkersAndFilteredRecords() {
+    createTable("append", "id bigint");
+    produceIds(1, 2);
+    SimulatedWorker worker = startWorker();
+    worker.filter = record -> record.kafkaOffset() == 0;
+    worker.drainRecords();
+    worker.passIdleInterval();
+    brokers.startOffsets.put(PARTITION, brokers.getEndOffset(PARTITION));
+    produceIds(3);
+
+    startWorker().drainRecords();
+
+    assertThat(List.of(1, 3)).allSatisfy(id -> assertThat(lookUpRows(id)).hasSize(1));
+  }
+
+  @Test
+  void skipsNoRecordOfAPartitionThatOnlySeemsIdle() {
+    createTable("append", "id bigint");
+    produceIds(1);
+    SimulatedWorker worker = startWorker();
+    worker.drainRecords();
+    produceIds(2);
+    worker.passIdleInterval();
+    brokers.injectFault =
+        () -> {
+          brokers.injectFault = () -> {};
+          throw new TimeoutException("The brokers are down");
+        };
+    worker.pollRecords(1);
+
+    // Connect reports the offset after the discarded record until it has applied the seek.
+    worker.passIdleInterval();
+    worker.drainRecords();
+
+    assertThat(lookUpRows(2)).hasSize(1);
+  }
+
+  @Test
+  void keepsAnUndoneBatchAsTheLastOneOfAnIdlePartition() {
+    createTable("append", "id bigint");
+    long version = table.getSnapshot().getVersion();
+    produceIds(1);
+    SimulatedWorker worker = startWorker();
+    worker.drainRecords();
+    table.restoreVersion(version);
+
+    worker.passIdleInterval();
+
+    assertThatThrownBy(this::startWorker).hasMessageContaining("undid the last batch");
+  }
+
+  @Test
+  void refusesATruncatedPartitionThatHasGrownAgain() {
+    createTable("append", "id bigint");
+    produceIds(1);
+    startWorker().drainRecords();
+    brokers.epochEndOffsets.put(0, brokers.getEndOffset(PARTITION));
+    produceIds(2);
+    startWorker().drainRecords();
+    SimulatedWorker running = startWorker();
+    log.get(PARTITION).remove(1);
+    brokers.epochEndOffsets.put(1, brokers.getEndOffset(PARTITION));
+    produceIds(3, 4);
+
+    assertThatThrownBy(running::drainRecords).hasMessageContaining("truncated");
+    assertThatThrownBy(startWorker()::drainRecords).hasMessageContaining("truncated");
+    storeOffset(2L);
+    startWorker().drainRecords();
+    assertThat(List.of(1, 2, 3, 4)).allSatisfy(id -> assertThat(lookUpRows(id)).hasSize(1));
+  }
+
+  /** With auto.offset.reset=latest, each task starts at the partition's end. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsTheStartOfATaskThatCommittedNoRecord(boolean readsRecord) {
+    createTable("append", "id bigint");
+    produceIds(1);
+    brokers.groupOffsets.put(PARTITION, brokers.getEndOffset(PARTITION));
+    properties.put("tablelog.commit-interval-ms", "3600000");
+    SimulatedWorker worker = startWorker();
+    produceIds(2);
+    if (readsRecord) {
+      worker.drainRecords();
+    } else {
+      worker.passIdleInterval();
+    }
+    brokers.groupOffsets.put(PARTITION, brokers.getEndOffset(PARTITION));
+    properties.put("tablelog.commit-interval-ms", "0");
+
+    startWorker().drainRecords();
+
+    assertThat(lookUpRows(1)).isEmpty();
+    assertThat(lookUpRows(2)).hasSize(1);
+  }
+
+  @Test
+  void givesTheGroupAnOffsetThatDiffersFromConnectsOwnAfterASeek() {
+    createTable("append", "id bigint");
+    produceIds(1);
+    startWorker().drainRecords();
+    Map<TopicPartition, OffsetAndMetadata> afterSeek = Map.of(PARTITION, new OffsetAndMetadata(1));
+
+    OffsetAndMetadata provided = startWorker().task.preCommit(afterSeek).get(PARTITION);
+
+    assertThat(provided.offset()).isEqualTo(1);
+    assertThat(provided).isNotEqualTo(afterSeek.get(PARTITION));
+  }
+
+  @Test
+  void keepsItsOffsetsAfterAResetThatConnectDoesNotComplete() {
+    createTable("append", "id bigint");
+    produceIds(1, 2);
+    startWorker().drainRecords();
+    brokers.groupOffsets.put(PARTITION, 1L);
+
+    storeOffset(null);
+    storeOffset(null);
+    startWorker().drainRecords();
+    assertThat(List.of(1, 2)).allSatisfy(id -> assertThat(lookUpRows(id)).hasSize(1));
+
+    brokers.groupOffsets.clear();
+    startWorker().drainRecords();
+    assertThat(List.of(1, 2)).allSatisfy(id -> assertThat(lookUpRows(id)).hasSize(2));
+  }
+
+  @Test
+  void changesNoOffsetWhileTheGroupHasAMember() {
+    createTable("append", "id bigint");
+    produceIds(1);
+    startWorker().drainRecords();
+    brokers.hasGroupMembers = true;
+
+    assertThatThrownBy(() -> storeOffset(0L)).hasMessageContaining("still has a member");
+    startWorker().drainRecords();
+    assertThat(lookUpRows(1)).hasSize(1);
+  }
+
+  @Test
+  void resetsPartitionsOfWhichOnlyTheTableHasAnOffset() {
+    createTable("append", "id bigint");
+    TopicPartition otherTopic = new TopicPartition("other", 0);
+    produceIds(1);
+    produceRecord(otherTopic, null, Map.of("id", 2));
+    startWorker().drainRecords();
+
+    storeOffsets(Map.of());
+    startWorker().drainRecords();
+
+    assertThat(lookUpRows(1)).hasSize(2);
+    assertThat(lookUpRows(2)).as("the row of a topic outside the setting topics").hasSize(1);
+  }
+
+  @Test
+  void refusesAResetThatMayOrMayNotIncludeAPartition() {
+    createTable("append", "id bigint");
+    TopicPartition second = new TopicPartition("events", 1);
+    produceIds(1);
+    produceRecord(second, null, Map.of("id", 2));
+    startWorker().drainRecords();
+    brokers.groupOffsets.put(PARTITION, 1L);
+
+    assertThatThrownBy(() -> storeOffset(null)).hasMessageContaining("[events-1]");
+    storeOffsets(Collections.singletonMap(second, null));
+    storeOffset(null);
+    brokers.groupOffsets.clear();
+    startWorker().drainRecords();
+
+    assertThat(List.of(1, 2)).allSatisfy(id -> assertThat(lookUpRows(id)).hasSize(2));
+  }
+
+  @Test
+  void resetsAGroupThatHasATopicWithoutATable() {
+    createTable("append", "id bigint");
+    properties.put("tablelog.table.events", properties.remove("tablelog.table"));
+    produceIds(1);
+    startWorker().drainRecords();
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    for (TopicPartition partition : List.of(PARTITION, new TopicPartition("former", 0))) {
+      brokers.groupOffsets.put(partition, 1L);
+      offsets.put(partition, null);
+    }
+
+    storeOffsets(offsets);
+    brokers.groupOffsets.clear();
+    startWorker().drainRecords();
+
+    assertThat(lookUpRows(1)).hasSize(2);
+  }
+
+  @Test
+  void failsAStaleTaskAfterAReset() {
+    createTable("append", "id bigint");
+    produceIds(1);
+    startWorker().drainRecords();
+    SimulatedWorker stale = startWorker();
+    storeOffset(null);
+    produceIds(2);
+
+    assertThatThrownBy(stale::drainRecords).hasMessageContaining("were reset");
+    startWorker().drainRecords();
+    assertThat(lookUpRows(1)).hasSize(2);
+  }
+
+  @Test
+  void refusesTheGroupsOffsetIfAPromotedReplicaEndsWithAReset(@TempDir Path directory) {
+    createTable("upsert", "id bigint");
+    produceIds(1);
+    startWorker().drainRecords();
+    storeOffset(null);
+    promoteReplica(directory);
+    produceIds(2, 3);
+    brokers.groupOffsets.put(PARTITION, 3L);
+
+    assertThatThrownBy(startWorker()::drainRecords).hasMessageContaining("promoted replica");
+    storeOffset(null);
+    startWorker().drainRecords();
+    assertThat(lookUpRows(3)).as("the row after a reset that follows the promotion").hasSize(1);
+  }
+
+  @Test
+  void refusesTheGroupsOffsetOfAnIdlePartitionThatAPromotedReplicaLacks(@TempDir Path directory) {
+    createTable("append", "id bigint");
+    promoteReplica(directory);
+    produceIds(1);
+    brokers.groupOffsets.put(PARTITION, 1L);
+
+    assertThatThrownBy(startWorker()::passIdleInterval).hasMessageContaining("promoted replica");
+  }
+
+  @Test
+  void acceptsTheGroupsOffsetInATableThatReplacedAPromotedOne(@TempDir Path directory) {
+    createTable("append", "id bigint");
+    promoteReplica(directory);
+    catalog.dropTable("users");
+    createTable("append", "id bigint");
+    produceIds(1, 2);
+    brokers.groupOffsets.put(PARTITION, 1L);
+
+    startWorker().drainRecords();
+
+    assertThat(lookUpRows(2)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"first-id:0-1, 0", "reset, 1"})
+  void resumesFromAPositionWithoutOptionalFields(String sourceId, int firstRowCount) {
+    createTable("append", "id bigint");
+    table.commitFiles(List.of(), BatchId.of("kafka:sink:events:0", 0).withSourceId(sourceId));
+    produceIds(1, 2);
+
+    startWorker().drainRecords();
+
+    assertThat(lookUpRows(1)).hasSize(firstRowCount);
+    assertThat(lookUpRows(2)).hasSize(1);
+  }
+
+  private void produceIds(int... ids) {
+    for (int id : ids) {
+      produceValue(Map.of("id", id));
+    }
+  }
+
+  private void promoteReplica(Path directory) {
+    try (Catalog source = catalog) {
+      catalog = Catalog.openWarehouse(directory.toString());
+      try (Backup backup = Backup.openBackup(source, "users", catalog)) {
+        backup.copyChanges();
+      }
+    }
+    ReplicaPromotion.findReplica(catalog, "users").promoteWithoutFence();
+    table = catalog.loadTable("users");
+    properties.put("tablelog.warehouse", directory.toString());
+  }
+
   private void storeOffset(Long offset) {
-    TablelogSinkConnector.storeOffsets(
-        new SinkSettings(properties),
-        catalog,
-        topicIds,
-        Collections.singletonMap(PARTITION, offset));
+    storeOffsets(Collections.singletonMap(PARTITION, offset));
+  }
+
+  private void storeOffsets(Map<TopicPartition, Long> offsets) {
+    OffsetEditor.storeOffsets(new SinkSettings(properties), catalog, brokers, offsets);
   }
 }

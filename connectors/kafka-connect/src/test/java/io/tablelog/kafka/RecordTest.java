@@ -20,10 +20,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Date;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,15 +34,21 @@ import org.apache.kafka.connect.data.Decimal;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.data.Time;
 import org.apache.kafka.connect.data.Timestamp;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordTest extends SinkFixture {
   @Test
   void appliesDebeziumEventsWithTheGuidesConfiguration() throws IOException {
     createTable("debezium", "id bigint, name string");
-    properties.keySet().removeAll(List.of("tablelog.table", "tablelog.mode"));
-    Pattern.compile("\"(tablelog\\.[a-z.]+)\": \"(.*)\"")
+    properties
+        .keySet()
+        .removeAll(List.of("tablelog.table", "tablelog.mode", "consumer.override.isolation.level"));
+    Pattern.compile("\"([a-z.-]+)\": \"(.*)\"")
         .matcher(Files.readString(Path.of("../../docs/guides/kafka-connect.md")))
         .results()
         .forEach(setting -> properties.putIfAbsent(setting.group(1), setting.group(2)));
@@ -58,7 +66,7 @@ class RecordTest extends SinkFixture {
         Map.of("op", "u", "before", Map.of("id", 3), "after", Map.of("id", 5, "name", "moved")));
     produceValue(Map.of("op", "d", "before", Map.of("id", 4, "unknown", 0)));
     worker.drainRecords();
-    produceRecord(PARTITION, 1, null);
+    produceRecord(PARTITION, 4, null);
     worker.drainRecords();
 
     assertThat(lookUpRows(1)).containsExactly(Map.of("id", 1L, "name", "old"));
@@ -276,16 +284,143 @@ class RecordTest extends SinkFixture {
         .hasMessageContaining("tablelog.add-column is unknown");
   }
 
-  /** Returns the messages of the invalid records. */
-  private List<String> drainWithErrors() {
-    List<String> messages = new ArrayList<>();
-    properties.put("errors.tolerance", "all");
-    reporter =
-        (record, error) -> {
-          messages.add(error.getMessage());
-          return CompletableFuture.completedFuture(null);
-        };
+  @Test
+  void requiresADeclaredIsolationLevel() {
+    properties.remove("consumer.override.isolation.level");
+
+    assertThatThrownBy(() -> new TablelogSinkConnector().start(properties))
+        .hasMessageContaining("consumer.override.isolation.level=read_committed");
+    properties.put("tablelog.worker-isolation-level", "read_committed");
+    createTable("append", "id bigint");
+    produceValue(Map.of("id", 1));
     startWorker().drainRecords();
-    return messages;
+    assertThat(lookUpRows(1)).hasSize(1);
+  }
+
+  @Test
+  void deletesByATombstoneWithASequenceValue() {
+    createTable("upsert", "id bigint, seen bigint");
+    table.alterTable(SchemaChange.setPrimaryKey(List.of("id"), "seen"));
+    produceValue(Map.of("id", 1, "seen", 10));
+    produceValue(Map.of("id", 2, "seen", 10));
+    produceRecord(PARTITION, Map.of("id", 1, "seen", 20), null);
+    produceRecord(PARTITION, Map.of("id", 2, "seen", 5), null);
+    produceValue(Map.of("id", 2, "seen", 11));
+
+    startWorker().drainRecords();
+
+    assertThat(lookUpRows(1)).isEmpty();
+    assertThat(lookUpRows(2)).containsExactly(Map.of("id", 2L, "seen", 11L));
+  }
+
+  @Test
+  void addsColumnsForIsoTimesAndForValuesThatOnlyAStringHolds() {
+    createTable("append", "id bigint");
+    properties.put("tablelog.add-columns", "true");
+    Schema numeric =
+        SchemaBuilder.struct()
+            .name("io.debezium.data.VariableScaleDecimal")
+            .field("scale", Schema.INT32_SCHEMA)
+            .field("value", Schema.BYTES_SCHEMA)
+            .build();
+    Schema schema =
+        SchemaBuilder.struct()
+            .field("id", Schema.INT32_SCHEMA)
+            .field("day", SchemaBuilder.string().name("io.debezium.time.IsoDate").build())
+            .field("local", SchemaBuilder.string().name("io.debezium.time.IsoTimestamp").build())
+            .field("price", numeric)
+            .field("time", Time.SCHEMA)
+            .field("nanos", SchemaBuilder.int64().name("io.debezium.time.NanoTimestamp").build())
+            .build();
+    produceValue(
+        new Struct(schema)
+            .put("id", 1)
+            .put("day", "2020-02-29Z")
+            .put("local", "2020-02-29T12:34:56Z")
+            .put("price", new Struct(numeric).put("scale", 9).put("value", new byte[] {15}))
+            .put("time", Date.from(Instant.ofEpochMilli(60_000)))
+            .put("nanos", 100L));
+
+    startWorker().drainRecords();
+
+    assertThat(lookUpRows(1).get(0))
+        .containsEntry("day", LocalDate.of(2020, 2, 29))
+        .containsEntry("local", LocalDateTime.parse("2020-02-29T12:34:56"))
+        .containsEntry("price", "0.000000015")
+        .containsEntry("time", "00:01:00")
+        .containsEntry("nanos", "1970-01-01T00:00:00.0000001");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "date, Date, -2147472692",
+    "timestamp_ntz, MicroTimestamp, 9223372036825200000",
+    "timestamp_ntz, MicroTimestamp, -9223372036832400000",
+    "timestamp_ntz, Timestamp, 9223372036825200"
+  })
+  void refusesInfiniteTimes(String type, String logicalType, long amount) {
+    createTable("append", "id bigint, until " + type);
+    boolean isDate = type.equals("date");
+    Schema time =
+        (isDate ? SchemaBuilder.int32() : SchemaBuilder.int64())
+            .name("io.debezium.time." + logicalType);
+    Schema schema = SchemaBuilder.struct().field("id", Schema.INT32_SCHEMA).field("until", time);
+    for (long value : List.of(amount, 0L)) {
+      produceValue(
+          new Struct(schema).put("id", 1).put("until", isDate ? (Object) (int) value : value));
+    }
+
+    assertThat(drainWithErrors()).singleElement().asString().contains("infinity");
+    assertThat(lookUpRows(1)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"append", "upsert"})
+  void toleratesAPartitionValueThatIsOutOfRange(String mode) {
+    createTable(mode, "id bigint, level int", "truncate(1000, level)");
+    produceValue(Map.of("id", 1, "level", Integer.MIN_VALUE));
+    produceValue(Map.of("id", 2, "level", 7));
+
+    assertThat(drainWithErrors()).singleElement().asString().contains("partition value");
+    assertThat(lookUpRows(2)).hasSize(1);
+  }
+
+  @Test
+  void failsIfTheDeadLetterQueueRefusesARecordAtOnce() {
+    createTable("append", "id bigint");
+    properties.put("errors.tolerance", "all");
+    properties.put("errors.deadletterqueue.topic.name", "dead");
+    reporter = (record, error) -> CompletableFuture.completedFuture(null);
+    produceValue("text");
+    produceValue(Map.of("id", 1));
+
+    assertThatThrownBy(startWorker()::drainRecords).hasMessageContaining("max.request.size");
+    assertThat(lookUpRows(1)).isEmpty();
+    Future<Void> pendingWrite =
+        new CompletableFuture<>() {
+          @Override
+          public Void get() {
+            return null;
+          }
+        };
+    Iterator<Future<Void>> reports =
+        List.of(CompletableFuture.<Void>completedFuture(null), pendingWrite).iterator();
+    reporter = (record, error) -> reports.next();
+    startWorker().drainRecords();
+    assertThat(lookUpRows(1)).hasSize(1);
+  }
+
+  @Test
+  void countsSerializedRecordsInTheSizeOfItsBuffer() {
+    createTable("append", "id bigint");
+    properties.put("tablelog.commit-interval-ms", "3600000");
+    byte[] serialized = new byte[1 << 20];
+    for (int id = 0; id < 40; id++) {
+      produceRecord(PARTITION, null, Map.of("id", id)).serializedValue = serialized;
+    }
+
+    startWorker().drainRecords();
+
+    assertThat(lookUpRows(39)).hasSize(1);
   }
 }

@@ -1,8 +1,8 @@
 package io.tablelog.kafka;
 
-import com.google.common.collect.Maps;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
+import io.tablelog.core.schema.PartitionSpec;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.sequencer.KeyedTable;
 import java.nio.file.Path;
@@ -10,8 +10,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.AfterEach;
@@ -22,11 +22,10 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class SinkFixture {
   static final TopicPartition PARTITION = new TopicPartition("events", 0);
 
-  final Map<TopicPartition, List<SinkRecord>> log = new HashMap<>();
+  final SimulatedBrokers brokers = new SimulatedBrokers();
+  final Map<TopicPartition, List<SinkRecord>> log = brokers.log;
   final Map<String, String> properties = new HashMap<>();
   private final List<SimulatedWorker> workers = new ArrayList<>();
-  String topicId = "first-id";
-  TopicIds topicIds = topics -> Maps.toMap(topics, topic -> topicId);
   ErrantRecordReporter reporter;
   Catalog catalog;
   Table table;
@@ -36,12 +35,22 @@ abstract class SinkFixture {
     catalog = Catalog.openWarehouse(directory.toString());
     properties.putAll(
         Map.of(
-            "name", "sink",
-            "tablelog.warehouse", directory.toString(),
-            "tablelog.table", "users",
-            "tablelog.mode", "append",
-            "tablelog.admin.bootstrap.servers", "unused",
-            "tablelog.commit-interval-ms", "0"));
+            "name",
+            "sink",
+            "topics",
+            "events",
+            "consumer.override.isolation.level",
+            "read_committed",
+            "tablelog.warehouse",
+            directory.toString(),
+            "tablelog.table",
+            "users",
+            "tablelog.mode",
+            "append",
+            "tablelog.admin.bootstrap.servers",
+            "unused",
+            "tablelog.commit-interval-ms",
+            "0"));
   }
 
   @AfterEach
@@ -50,8 +59,11 @@ abstract class SinkFixture {
     catalog.close();
   }
 
-  final void createTable(String mode, String schema) {
+  final void createTable(String mode, String schema, String... partitionTerms) {
     TableDefinition definition = TableDefinition.parseText(schema);
+    definition =
+        definition.withPartitionSpec(
+            PartitionSpec.parseTerms(definition.getSchema(), List.of(partitionTerms)));
     properties.put("tablelog.mode", mode);
     table =
         catalog.createTable(
@@ -59,17 +71,13 @@ abstract class SinkFixture {
   }
 
   /** Offsets have gaps, as in a compacted or transactional topic. */
-  final void produceRecord(TopicPartition partition, Object key, Object value) {
+  final SimulatedRecord produceRecord(TopicPartition partition, Object key, Object value) {
     List<SinkRecord> records = log.computeIfAbsent(partition, unused -> new ArrayList<>());
-    records.add(
-        new SinkRecord(
-            partition.topic(),
-            partition.partition(),
-            null,
-            key,
-            value instanceof Struct struct ? struct.schema() : null,
-            value,
-            2L * records.size()));
+    SimulatedRecord record =
+        new SimulatedRecord(
+            partition, brokers.getEndOffset(partition), brokers.getLeaderEpoch(), key, value);
+    records.add(record);
+    return record;
   }
 
   final void produceValue(Object value) {
@@ -77,10 +85,23 @@ abstract class SinkFixture {
   }
 
   final SimulatedWorker startWorker() {
-    SimulatedWorker worker = new SimulatedWorker(log, topicIds, properties, reporter);
+    SimulatedWorker worker = new SimulatedWorker(brokers, properties, reporter);
     workers.add(worker);
     worker.assignPartitions(log.keySet());
     return worker;
+  }
+
+  /** Returns the messages of the invalid records. */
+  final List<String> drainWithErrors() {
+    List<String> messages = new ArrayList<>();
+    properties.put("errors.tolerance", "all");
+    reporter =
+        (record, error) -> {
+          messages.add(error.getMessage());
+          return CompletableFuture.completedFuture(null);
+        };
+    startWorker().drainRecords();
+    return messages;
   }
 
   final List<Map<String, Object>> lookUpRows(Object id) {

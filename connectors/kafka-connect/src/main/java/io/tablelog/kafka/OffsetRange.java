@@ -1,0 +1,57 @@
+package io.tablelog.kafka;
+
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The source id of a batch that has an offset: {@code
+ * TOPIC_ID:FIRST-END[;epoch=N][;source=POSITION]}.
+ *
+ * @param endOffset the next offset to read
+ * @param leaderEpoch an epoch that ends at or after {@code endOffset}, unless Kafka truncates it
+ * @param sourcePosition the one reached by the events before {@code endOffset}
+ */
+record OffsetRange(
+    String topicId,
+    long firstOffset,
+    long endOffset,
+    Optional<Integer> leaderEpoch,
+    SourcePosition sourcePosition) {
+  private static final Pattern SOURCE_ID =
+      Pattern.compile(
+          "(?<topic>.+):(?<first>\\d+)-(?<end>\\d+)(;epoch=(?<epoch>\\d+))?(;source=(?<source>\\d+(/\\d+){3}))?");
+
+  /** Returns the range of a batch that only declares where reading begins. */
+  static OffsetRange startAtOffset(String topicId, long offset) {
+    return new OffsetRange(topicId, offset, offset, Optional.empty(), SourcePosition.NONE);
+  }
+
+  static Optional<OffsetRange> parseSourceId(String sourceId) {
+    Matcher matcher = SOURCE_ID.matcher(sourceId);
+    if (!matcher.matches()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new OffsetRange(
+            matcher.group("topic"),
+            Long.parseLong(matcher.group("first")),
+            Long.parseLong(matcher.group("end")),
+            Optional.ofNullable(matcher.group("epoch")).map(Integer::valueOf),
+            Optional.ofNullable(matcher.group("source"))
+                .map(SourcePosition::parseText)
+                .orElse(SourcePosition.NONE)));
+  }
+
+  boolean isEmpty() {
+    return firstOffset == endOffset;
+  }
+
+  String formatSourceId() {
+    return "%s:%s-%s".formatted(topicId, firstOffset, endOffset)
+        + leaderEpoch.map(epoch -> ";epoch=" + epoch).orElse("")
+        + (sourcePosition.equals(SourcePosition.NONE)
+            ? ""
+            : ";source=" + sourcePosition.formatText());
+  }
+}

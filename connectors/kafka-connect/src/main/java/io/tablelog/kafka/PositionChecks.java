@@ -1,0 +1,108 @@
+package io.tablelog.kafka;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Maps;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Checks that the partitions still continue the stored positions of {@code buffers}. Connect's
+ * consumer moves an offset that is out of range without an error, and seeks without a leader epoch.
+ */
+record PositionChecks(Brokers brokers, Map<TopicPartition, PartitionBuffer> buffers) {
+  Map<String, String> readTopicIds() {
+    return brokers.readTopicIds(
+        buffers.keySet().stream().map(TopicPartition::topic).collect(toSet()));
+  }
+
+  void checkTopicIds() {
+    Map<String, String> topicIds = readTopicIds();
+    buffers.forEach(
+        (partition, buffer) ->
+            buffer.checkTopicId(Objects.requireNonNull(topicIds.get(partition.topic()))));
+  }
+
+  /** Fails unless the buffered records are all that follow the stored positions. */
+  void checkRecords() {
+    checkTopicIds();
+    // Once it has read a record, the consumer itself rewinds after a truncation.
+    checkEpochs(Maps.filterValues(buffers, buffer -> buffer.findPreviousRecord() == null));
+    Map<TopicPartition, Long> gaps = new HashMap<>();
+    buffers.forEach(
+        (partition, buffer) -> buffer.findFirstGap().ifPresent(gap -> gaps.put(partition, gap)));
+    checkRetained(gaps);
+  }
+
+  /**
+   * Checks the positions of idle partitions, and returns batches that move them past transaction
+   * markers and dropped records. Kafka's later deletion of those would look like a loss.
+   */
+  List<PartitionBuffer.Batch> checkIdlePartitions() {
+    Map<TopicPartition, Long> idleOffsets =
+        Maps.toMap(buffers.keySet(), partition -> getBuffer(partition).takeIdleOffset());
+    checkTopicIds();
+    // These precede the checks, which then cover a truncation or deletion during the reads.
+    Map<TopicPartition, OffsetAndMetadata> ends =
+        Maps.filterEntries(
+            brokers.readEndOffsets(buffers.keySet()),
+            end -> end.getValue().offset() > getBuffer(end.getKey()).getStoredRange().endOffset());
+    Map<TopicPartition, Long> endOffsets = Maps.transformValues(ends, OffsetAndMetadata::offset);
+    Map<TopicPartition, Long> unreadOffsets =
+        Maps.filterEntries(
+            idleOffsets, idle -> idle.getValue() < endOffsets.getOrDefault(idle.getKey(), 0L));
+    Set<TopicPartition> emptyRanges =
+        unreadOffsets.isEmpty() ? Set.of() : brokers.findEmptyRanges(unreadOffsets, endOffsets);
+    checkEpochs(buffers);
+    checkRetained(
+        Maps.toMap(ends.keySet(), partition -> getBuffer(partition).getStoredRange().endOffset()));
+    return ends.entrySet().stream()
+        .filter(
+            end -> !unreadOffsets.containsKey(end.getKey()) || emptyRanges.contains(end.getKey()))
+        .map(end -> getBuffer(end.getKey()).createSkipBatch(end.getValue()))
+        .toList();
+  }
+
+  private void checkEpochs(Map<TopicPartition, PartitionBuffer> selected) {
+    Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>();
+    selected.forEach(
+        (partition, buffer) ->
+            buffer.findEpochOffset().ifPresent(offset -> positions.put(partition, offset)));
+    Set<TopicPartition> truncated =
+        positions.isEmpty() ? Set.of() : brokers.findTruncatedPartitions(positions);
+    if (!truncated.isEmpty()) {
+      throw StoredPosition.createError(
+          "Kafka has truncated records before the table's offsets %s, so it may have reused those offsets"
+              .formatted(
+                  Maps.transformValues(
+                      Maps.filterKeys(positions, truncated::contains), OffsetAndMetadata::offset)));
+    }
+  }
+
+  /** Compaction and transactions leave gaps too, but do not move the start offset past them. */
+  private void checkRetained(Map<TopicPartition, Long> unreadOffsets) {
+    if (unreadOffsets.isEmpty()) {
+      return;
+    }
+    brokers
+        .readStartOffsets(unreadOffsets.keySet())
+        .forEach(
+            (partition, startOffset) -> {
+              long unreadOffset = Objects.requireNonNull(unreadOffsets.get(partition));
+              if (unreadOffset < startOffset) {
+                throw StoredPosition.createError(
+                    "Kafka has deleted the offsets of %s below %s, but the sink has only read those below %s, so the table may lack records"
+                        .formatted(partition, startOffset, unreadOffset));
+              }
+            });
+  }
+
+  private PartitionBuffer getBuffer(TopicPartition partition) {
+    return Objects.requireNonNull(buffers.get(partition));
+  }
+}

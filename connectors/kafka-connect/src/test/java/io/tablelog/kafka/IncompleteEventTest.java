@@ -1,0 +1,303 @@
+package io.tablelog.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.testing.KnownBugs;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The events of Debezium for PostgreSQL, which lack values, repeat, and get compacted. */
+class IncompleteEventTest extends SinkFixture {
+  private static final String PLACEHOLDER = "__debezium_unavailable_value";
+  private static final String COLUMNS = "id bigint, name string not null, scores array<double>";
+  private static final Schema ROW =
+      SchemaBuilder.struct()
+          .name("shop.public.users.Value")
+          .field("id", Schema.INT32_SCHEMA)
+          .field("name", Schema.STRING_SCHEMA)
+          .field("scores", SchemaBuilder.array(Schema.FLOAT64_SCHEMA).optional().build())
+          .build();
+  private static final List<Double> SCORES = List.of(0.5);
+
+  private String connector = "postgresql";
+  private String sourceName = "shop";
+  private long commitTimeMs = 1;
+  private long nextLsn = 1;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "__p | {\"__p\":\"__p\"}",
+        "hex:3c703e | <p>",
+        "hex:3c703e | {\"<p>\":\"<p>\"}",
+        "__p | X19w"
+      })
+  void keepsTheValueForEachFormOfThePlaceholder(String setting, String placeholder) {
+    createTable("debezium", COLUMNS);
+    properties.put("tablelog.unavailable-value", setting);
+    produceEvent("c", null, createRow(1, "large", null));
+    produceEvent("u", null, createRow(1, placeholder, SCORES));
+
+    assertThat(drainWithErrors()).isEmpty();
+    assertThat(lookUpRows(1)).containsExactly(Map.of("id", 1L, "name", "large", "scores", SCORES));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"debezium", "upsert"})
+  void refusesAPlaceholderForARowThatTheTableLacks(String mode) {
+    createTable(mode, "id bigint, name string, scores array<double>");
+    produceChange("c", createRow(1, "stored", SCORES));
+    startWorker().drainRecords();
+    produceChange("u", createRow(1, PLACEHOLDER, List.of(1.0)));
+    produceChange("u", createRow(2, PLACEHOLDER, SCORES));
+    produceChange("u", createRow(3, PLACEHOLDER, SCORES));
+    produceChange("u", createRow(3, "supplied", SCORES));
+
+    assertThat(drainWithErrors()).singleElement().asString().contains("offset 4 of", "[name]");
+    assertThat(lookUpRows(1))
+        .containsExactly(Map.of("id", 1L, "name", "stored", "scores", List.of(1.0)));
+    assertThat(lookUpRows(2)).isEmpty();
+    assertThat(lookUpRows(3).get(0)).containsEntry("name", "supplied");
+  }
+
+  @Test
+  void acceptsAPlaceholderAfterADeleteThatTheSequenceColumnSupersedes() {
+    createTable("upsert", "id bigint, seen bigint, name string");
+    table.alterTable(SchemaChange.setPrimaryKey(List.of("id"), "seen"));
+    produceValue(Map.of("id", 1, "seen", 10, "name", "stored"));
+    produceRecord(PARTITION, Map.of("id", 1, "seen", 5), null);
+    produceValue(Map.of("id", 1, "seen", 11, "name", PLACEHOLDER));
+
+    assertThat(drainWithErrors()).isEmpty();
+    assertThat(lookUpRows(1)).containsExactly(Map.of("id", 1L, "seen", 11L, "name", "stored"));
+  }
+
+  /** Without source positions, only the delete in the same commit settles the update. */
+  @ParameterizedTest
+  @CsvSource({"debezium, 1", "debezium, 100", "upsert, 100"})
+  void toleratesRepeatedEvents(String mode, int recordsPerCommit) {
+    createTable(mode, COLUMNS);
+    produceChange("c", createRow(1, "large", null));
+    produceChange("c", createRow(2, "small", null));
+    for (int repetition = 0; repetition < 2; repetition++) {
+      nextLsn = 10;
+      produceChange("u", createRow(1, PLACEHOLDER, null));
+      produceChange("u", createRow(2, "changed", null));
+      produceChange("u", createRow(2, "changed", SCORES));
+      produceChange("d", createRow(1, "", null));
+      while (startWorker().pollRecords(recordsPerCommit) > 0) {}
+    }
+
+    assertThat(lookUpRows(1)).isEmpty();
+    assertThat(lookUpRows(2))
+        .containsExactly(Map.of("id", 2L, "name", "changed", "scores", SCORES));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"other-shard, 1", "shop, 2"})
+  void takesNoEventOfAnotherDatabaseForARepeatedOne(String name, long timeMs) {
+    createTable("debezium", COLUMNS);
+    nextLsn = 100;
+    produceChange("c", createRow(1, "a", null));
+    startWorker().drainRecords();
+    sourceName = name;
+    commitTimeMs = timeMs;
+    nextLsn = 1;
+    produceChange("u", createRow(2, PLACEHOLDER, SCORES));
+
+    assertThat(drainWithErrors()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"debezium", "upsert"})
+  void refusesANullThatMayStandForAnUnchangedArray(String mode) {
+    createTable(mode, COLUMNS);
+    produceChange("c", createRow(1, "old", SCORES));
+    produceChange("c", createRow(2, "old", null));
+    startWorker().drainRecords();
+    produceChange("u", createRow(1, "new", null));
+    produceChange("u", createRow(2, "new", null));
+    produceChange("c", createRow(3, "moved", null)).headers().addInt("__debezium.oldkey", 4);
+
+    assertThat(drainWithErrors())
+        .hasSize(2)
+        .allSatisfy(message -> assertThat(message).contains("REPLICA IDENTITY FULL"));
+    assertThat(lookUpRows(1).get(0)).containsEntry("scores", SCORES);
+    assertThat(lookUpRows(2).get(0)).containsEntry("name", "new");
+    assertThat(lookUpRows(3)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"debezium", "upsert"})
+  void storesANullArrayUnderAFullIdentity(String mode) {
+    createTable(mode, COLUMNS);
+    produceChange("c", createRow(1, "old", SCORES));
+    if (mode.equals("debezium")) {
+      produceEvent("u", createRow(1, "old", SCORES), createRow(1, "old", null));
+    } else {
+      properties.put("tablelog.replica-identity", "full");
+      produceValue(createRow(1, "old", null));
+    }
+
+    assertThat(drainWithErrors()).isEmpty();
+    assertThat(lookUpRows(1).get(0)).containsEntry("scores", null);
+  }
+
+  @Test
+  void appliesATombstoneWhoseDeleteEventWasCompacted() {
+    createTable("debezium", COLUMNS);
+    produceEvent("c", null, createRow(1, "a", null));
+    produceEvent("c", null, createRow(2, "b", null));
+    startWorker().drainRecords();
+    produceRecord(PARTITION, Map.of("id", 1), null);
+    produceRecord(PARTITION, "{\"id\":2}", null);
+
+    assertThat(drainWithErrors()).singleElement().asString().contains("key.converter");
+    assertThat(lookUpRows(1)).isEmpty();
+  }
+
+  @Test
+  void refusesEventsThatLackTheOldValueOfAWiderKey() {
+    createWiderKey();
+    for (int id = 1; id <= 4; id++) {
+      produceEvent("c", null, createRow(id, "north", null));
+    }
+    startWorker().drainRecords();
+    produceEvent("d", createRow(1, "", null), null);
+    produceEvent("u", null, createRow(2, "south", SCORES));
+    produceRecord(PARTITION, Map.of("id", 3), null);
+    produceEvent("u", null, createRow(4, "north", SCORES));
+
+    assertThat(drainWithErrors()).hasSize(3);
+    assertThat(lookUpRows(2)).extracting(row -> row.get("name")).containsExactly("north");
+    assertThat(lookUpRows(4).get(0)).containsEntry("scores", SCORES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void appliesEventsAndTombstonesOfAWiderKeyUnderAFullIdentity(int recordsPerCommit) {
+    createWiderKey();
+    produceRecord(PARTITION, Map.of("id", 9), null);
+    produceEvent("c", null, createRow(1, "", null));
+    produceEvent("c", null, createRow(2, "north", null));
+    produceEvent("d", createRow(1, "", null), null);
+    produceRecord(PARTITION, Map.of("id", 1), null);
+    produceEvent("u", createRow(2, "north", null), createRow(2, "south", SCORES));
+
+    while (startWorker().pollRecords(recordsPerCommit) > 0) {}
+
+    assertThat(lookUpRows(1)).isEmpty();
+    assertThat(lookUpRows(2)).extracting(row -> row.get("name")).containsExactly("south");
+  }
+
+  @Test
+  void removesTheOldRowOfAWiderKeyWhoseUpdateWasCompacted() throws Exception {
+    createWiderKey();
+    produceEvent("c", null, createRow(1, "north", SCORES));
+    startWorker().drainRecords();
+    produceEvent("u", createRow(1, "north", SCORES), createRow(1, "south", SCORES));
+    produceEvent("u", createRow(1, "south", SCORES), createRow(1, "south", List.of()));
+    log.get(PARTITION).remove(1);
+
+    startWorker().drainRecords();
+
+    int rowCount = lookUpRows(1).size();
+    KnownBugs.expectFailure(
+        "kafka-compacted-update-keeps-old-row", () -> assertThat(rowCount).isEqualTo(1));
+  }
+
+  @Test
+  void refusesADeleteWhoseKeyIsOutsideTheReplicaIdentity() {
+    createTable("debezium", COLUMNS);
+    produceEvent("c", null, createRow(0, "system", null));
+    produceEvent("c", null, createRow(1, "ann", null));
+    produceEvent("d", createRow(0, "ann", null), null);
+    produceRecord(PARTITION, Map.of("id", 0), null);
+
+    assertThat(drainWithErrors()).singleElement().asString().contains("replica identity");
+    assertThat(lookUpRows(0)).hasSize(1);
+  }
+
+  /** The old image is that of the default identity, or of the full one. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "system"})
+  void deletesTheKeyZero(String oldName) {
+    createTable("debezium", COLUMNS);
+    produceEvent("c", null, createRow(0, "system", null));
+    startWorker().drainRecords();
+    produceEvent("d", createRow(0, oldName, null), null);
+
+    assertThat(drainWithErrors()).isEmpty();
+    assertThat(lookUpRows(0)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"postgresql, full", "postgresql, default", "mysql, unknown"})
+  void acceptsADeleteOfTheAbsentKeyZeroIfTheImageIsReliable(String source, String identity) {
+    createTable("debezium", COLUMNS);
+    connector = source;
+    properties.put("tablelog.replica-identity", identity);
+    produceEvent("d", createRow(0, "system", null), null);
+
+    assertThat(drainWithErrors()).isEmpty();
+  }
+
+  @Test
+  void removesTheRowsOfATruncationThatDebeziumSkips() throws Exception {
+    createTable("debezium", COLUMNS);
+    produceEvent("c", null, createRow(1, "before the truncation", null));
+    produceEvent("c", null, createRow(2, "after the truncation", null));
+
+    startWorker().drainRecords();
+
+    int rowCount = lookUpRows(1).size();
+    KnownBugs.expectFailure("lead-debezium-truncate-ignored", () -> assertThat(rowCount).isZero());
+  }
+
+  private void createWiderKey() {
+    createTable("debezium", COLUMNS);
+    table.alterTable(SchemaChange.setPrimaryKey(List.of("id", "name")));
+  }
+
+  private static Struct createRow(int id, String name, List<Double> scores) {
+    return new Struct(ROW).put("id", id).put("name", name).put("scores", scores);
+  }
+
+  /** Produces an event of the default identity, which is flattened in upsert mode. */
+  private SimulatedRecord produceChange(String operation, Struct row) {
+    boolean isDelete = operation.equals("d");
+    return properties.get("tablelog.mode").equals("upsert")
+        ? produceRecord(PARTITION, Map.of("id", row.get("id")), isDelete ? null : row)
+        : produceEvent(operation, isDelete ? row : null, isDelete ? null : row);
+  }
+
+  private SimulatedRecord produceEvent(String operation, Struct before, Struct after) {
+    Map<String, Object> event = new HashMap<>();
+    event.put("op", operation);
+    event.put("before", before);
+    event.put("after", after);
+    event.put(
+        "source",
+        Map.of(
+            "connector",
+            connector,
+            "name",
+            sourceName,
+            "ts_ms",
+            commitTimeMs,
+            "sequence",
+            "[null,\"%s\"]".formatted(nextLsn++)));
+    return produceRecord(
+        PARTITION, Map.of("id", (after == null ? before : after).get("id")), event);
+  }
+}
