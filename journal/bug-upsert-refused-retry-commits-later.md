@@ -6,6 +6,6 @@
 
 **Cause.** A call fenced only its own copies before a refusal, and not those of earlier calls for the same batch.
 
-**Fix.** Before `ChangeBatchCall` reports any failure other than an unknown outcome, it closes the leases of earlier copies and looks the batch up. It also closes them before it commits the batch in its own process. A copy whose fencing failed is now tracked too. The copy of another process cannot be fenced, because leases name no batch; the manual says so.
+**Fix.** Before `ChangeBatchCall` reports any failure other than an unknown outcome, it closes the leases of earlier copies and looks the batch up. It also closes them before it commits the batch in its own process. A copy whose fencing failed is now tracked too. [The copies of other processes](bug-core-rerun-refused-while-killed-run-commits.md) need more.
 
 **Test.** `BatchRulesTest.keepsATimedOutBatchFromCommittingAfterItsRetryWasRefused`.

@@ -339,8 +339,8 @@ public final class AsyncTable {
     return session;
   }
 
-  RotatingLease createRotatingLease() {
-    return new RotatingLease(leases, session.getLeaseTarget(), getLeaseTimeout());
+  RotatingLease createRotatingLease(String label) {
+    return new RotatingLease(leases, session.getLeaseTarget(), getLeaseTimeout(), label);
   }
 
   BatchId generateBatchId() {

@@ -46,10 +46,11 @@ public final class BatchResponses {
         || failure instanceof VersionUnavailableException
         || (failure.getCause() instanceof StorageException
             && !(failure.getCause() instanceof ObjectNotFoundException))
-        || Futures.unwrapFailure(wrapped) instanceof UncheckedIOException
         || failure.getCause() instanceof Error) {
       // These concern the sequencer or its transaction, so another attempt may succeed.
       response.setUndecided(message);
+    } else if (Futures.unwrapFailure(wrapped) instanceof UncheckedIOException) {
+      response.setUndecided("On the sequencer's machine: " + message);
     } else {
       response.setFailure(message);
     }

@@ -134,15 +134,28 @@ final class ChangeBatchCall {
             });
   }
 
-  /** A refusal is true only when no copy from an earlier call has committed, or still can. */
+  /**
+   * A refusal is true only when no copy from an earlier call or run has committed, or still can.
+   */
   private CompletableFuture<BatchResult> confirmFailure(Throwable failure) {
     Throwable cause = Futures.unwrapFailure(failure);
+    boolean hasOwnCopy = route.getUndecidedBatches().hasCopy(member.getBatch());
+    // These refusals depend on the table's state, so a paused sequencer may decide otherwise later.
+    boolean mayHaveOtherCopy =
+        !member.getBatch().isGenerated()
+            && (cause instanceof IllegalArgumentException || cause instanceof PredecessorException);
     if (isUndecided(cause)
         || cause instanceof TableDroppedException
-        || !route.getUndecidedBatches().hasCopy(member.getBatch())) {
+        || !(hasOwnCopy || mayHaveOtherCopy)) {
       return reportFailure(cause);
     }
-    return SequencedCall.findCommitAfter(fenceCopies(/* includesOwn= */ true), session, member)
+    CompletableFuture<?> fence =
+        CompletableFuture.allOf(
+            fenceCopies(/* includesOwn= */ true),
+            mayHaveOtherCopy
+                ? route.getLeases().closeOtherLeases(member.getBatch(), session)
+                : completedFuture(null));
+    return SequencedCall.findCommitAfter(fence, session, member)
         .thenCompose(
             original ->
                 original.isPresent() ? completedFuture(original.get()) : reportFailure(cause));

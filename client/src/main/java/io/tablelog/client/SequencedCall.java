@@ -7,6 +7,7 @@ import com.google.common.collect.Comparators;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.lease.HeldLease;
+import io.tablelog.core.lease.RotatingLease;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
@@ -92,7 +93,11 @@ final class SequencedCall {
   }
 
   private CompletableFuture<Optional<BatchResult>> sendUnderLease() {
-    return translateFailure(route.getLease().acquireLease(), Failures::translatePreparationFailure)
+    RotatingLease leases =
+        isAppend()
+            ? route.getLeases().getAppendLease()
+            : route.getLeases().getChangeLease(member.getBatch());
+    return translateFailure(leases.acquireLease(), Failures::translatePreparationFailure)
         .thenCompose(
             lease ->
                 translateFailure(attachContent(lease), Failures::translatePreparationFailure)

@@ -175,7 +175,7 @@ public final class SequencerClient {
                     ServerRanking.rankServers(key.name(), client.router.getAddresses()).stream()
                         .map(client.connectServer)
                         .toList(),
-                table.getAsync().createRotatingLease(),
+                new BatchLeases(table.getAsync()::createRotatingLease),
                 session.getScheduler()));
   }
 }

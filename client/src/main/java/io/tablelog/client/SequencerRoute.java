@@ -1,6 +1,5 @@
 package io.tablelog.client;
 
-import io.tablelog.core.lease.RotatingLease;
 import io.tablelog.core.routing.ServerRouter;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.protocol.BatchConnection;
@@ -19,7 +18,7 @@ final class SequencerRoute {
 
   private final ServerRouter router;
   private final Supplier<List<BatchConnection>> servers;
-  private final RotatingLease lease;
+  private final BatchLeases leases;
   private final Scheduler scheduler;
   private final Map<String, ChangeBatchCall> lastCallsByWriterId = new ConcurrentHashMap<>();
   private final UndecidedBatches undecidedBatches = new UndecidedBatches();
@@ -27,15 +26,14 @@ final class SequencerRoute {
   private final Map<BatchRequest.Kind, Long> declineNanos = new ConcurrentHashMap<>();
   private volatile boolean isClosed;
 
-  /** {@code lease} protects no append's files, so a call may close it at any time. */
   SequencerRoute(
       ServerRouter router,
       Supplier<List<BatchConnection>> servers,
-      RotatingLease lease,
+      BatchLeases leases,
       Scheduler scheduler) {
     this.router = router;
     this.servers = servers;
-    this.lease = lease;
+    this.leases = leases;
     this.scheduler = scheduler;
   }
 
@@ -58,8 +56,8 @@ final class SequencerRoute {
     return hasServers() && !isDeclined(kind);
   }
 
-  RotatingLease getLease() {
-    return lease;
+  BatchLeases getLeases() {
+    return leases;
   }
 
   UndecidedBatches getUndecidedBatches() {

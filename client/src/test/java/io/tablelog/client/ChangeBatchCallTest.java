@@ -42,7 +42,7 @@ final class ChangeBatchCallTest {
   private final ServerRouter router =
       ServerRouter.createDirect(scheduler, table.getSession().getService());
   private final SequencerRoute route =
-      new SequencerRoute(router, List::of, table.createRotatingLease(), scheduler);
+      new SequencerRoute(router, List::of, new BatchLeases(table::createRotatingLease), scheduler);
   private final List<String> starts = new CopyOnWriteArrayList<>();
   private final CompletableFuture<BatchResult> firstOutcome = new CompletableFuture<>();
 

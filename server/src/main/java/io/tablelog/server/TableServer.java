@@ -76,6 +76,10 @@ public final class TableServer implements AutoCloseable {
   private final ServerMetrics metrics = new ServerMetrics(scheduler);
   private final ServerSettings settings;
   private final Deque<Runnable> closeSteps;
+
+  /** The idempotent {@link #closeSteps} that precede the drain. */
+  private final Deque<Runnable> stopChildSteps = new ArrayDeque<>();
+
   private final int port;
   private final String address;
   private final EnginePool pool;
@@ -210,9 +214,16 @@ public final class TableServer implements AutoCloseable {
     return URI.create((settings.tls().isPresent() ? "https://" : "http://") + endpoint);
   }
 
-  /** Drains: sends new requests to other servers, finishes the pending ones, and stops. */
+  /**
+   * Stops the children and drains: sends new requests to other servers, finishes the pending ones,
+   * and stops.
+   */
   @Override
   public synchronized void close() {
+    // The children release their leases through this server, if it is the only one.
+    while (!stopChildSteps.isEmpty()) {
+      stopChildSteps.pop().run();
+    }
     readiness.setServing(false);
     while (!closeSteps.isEmpty()) {
       closeSteps.pop().run();
@@ -394,6 +405,7 @@ public final class TableServer implements AutoCloseable {
           "tablelog_sequencer_starts",
           "The sequencer processes that this server has started.",
           child::getStartCount);
+      stopChildSteps.push(child::close);
       sequencer = child;
     } else {
       return Optional.empty();
@@ -408,6 +420,7 @@ public final class TableServer implements AutoCloseable {
       WorkerSupervisor supervisor =
           new WorkerSupervisor(createBuilder, WorkerSupervisor.Timeouts.DEFAULT);
       closeSteps.push(supervisor::close);
+      stopChildSteps.push(supervisor::close);
       WorkerMetrics.registerMetrics(supervisor, metrics);
     }
   }

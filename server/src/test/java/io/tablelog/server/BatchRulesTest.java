@@ -85,6 +85,29 @@ class BatchRulesTest extends SequencingFixture {
   }
 
   @Test
+  void keepsTheBatchOfAnotherClientFromCommittingAfterItsRerunWasRefused() throws Exception {
+    List<Node> nodes = startNodes(2);
+    Node first = nodes.get(0);
+    Table table = openClient(nodes.subList(1, 2)).createTable(TABLE, KEYED_DEFINITION);
+    ChangeBatch refused = createBatch("refused");
+    BatchId batch = BatchId.of("a", 1);
+    PreviousBatch previous = new PreviousBatch(0, "");
+    // Like a killed process, this client leaves its lease open and sends nothing more.
+    KeyedTable firstRun = KeyedTable.of(openWithShortTimeout(List.of(first)));
+    CompletableFuture<Committed> timedOut =
+        first.stallAtUpload(() -> firstRun.commitBatchAsync(refused, batch, previous));
+    assertThatThrownBy(timedOut::join).hasCauseInstanceOf(CommitOutcomeUnknownException.class);
+
+    assertThatThrownBy(() -> KeyedTable.of(table).commitBatch(refused, batch, previous))
+        .isInstanceOf(PredecessorException.class);
+    upsertRow(table, "a", 0, ROW).join();
+    first.resumeUploads();
+
+    waitForIdleSequencers(table);
+    assertThat(readTags(table, 1)).containsExactly("a");
+  }
+
+  @Test
   void failsOverFromASequencerThatCannotReachTheStore() throws Exception {
     List<Node> nodes = startNodes(2);
     Table table = openClient(nodes).createTable(TABLE, KEYED_DEFINITION);

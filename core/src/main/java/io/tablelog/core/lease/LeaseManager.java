@@ -3,6 +3,7 @@ package io.tablelog.core.lease;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Ascii;
 import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.runtime.Futures;
@@ -14,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Opens the leases of one client, and releases those that remain when it closes. Thread-safe. */
 public final class LeaseManager {
+  /** Leaves room for a label within the log's limit on a text. */
+  private static final int MAX_LABELED_OWNER_LENGTH = 960;
+
   private final String owner;
   private final LeaseHolder holder;
   private final Set<HeldLease> heldLeases = new LinkedHashSet<>();
@@ -31,13 +35,22 @@ public final class LeaseManager {
    */
   public CompletableFuture<HeldLease> openLease(
       LeaseTarget target, HeldLease.Kind kind, Duration timeout) {
+    return openLease(target, kind, timeout, "");
+  }
+
+  /** Like the other form, but {@code label} follows the owner, by which others find the lease. */
+  CompletableFuture<HeldLease> openLease(
+      LeaseTarget target, HeldLease.Kind kind, Duration timeout, String label) {
     checkArgument(timeout.toMillis() > 0, "The lease timeout %s must be at least 1 ms", timeout);
     synchronized (this) {
       checkState(!closed, "The client is closed");
     }
     OpenLease.Builder open =
         OpenLease.newBuilder()
-            .setOwner(owner)
+            .setOwner(
+                label.isEmpty()
+                    ? owner
+                    : Ascii.truncate(owner, MAX_LABELED_OWNER_LENGTH, "...") + label)
             .setTimeoutMs(timeout.toMillis())
             .setPinsVersion(kind == HeldLease.Kind.TRANSACTION);
     if (target.incarnation() != 0) {

@@ -21,12 +21,19 @@ public final class RotatingLease {
   private final LeaseManager manager;
   private final LeaseTarget target;
   private final Duration timeout;
+  private final String label;
   private @Nullable HeldLease current;
   private @Nullable CompletableFuture<HeldLease> opening;
   private long openedNanos;
   private Duration rotationAge = Duration.ZERO;
 
   public RotatingLease(LeaseManager manager, LeaseTarget target, Duration timeout) {
+    this(manager, target, timeout, "");
+  }
+
+  /** {@code label} follows the owner of each lease. */
+  public RotatingLease(LeaseManager manager, LeaseTarget target, Duration timeout, String label) {
+    this.label = label;
     this.scheduler = target.scheduler();
     this.manager = manager;
     this.target = target;
@@ -56,10 +63,15 @@ public final class RotatingLease {
                 lease -> lease.tryAddWaitingUser() ? completedFuture(lease) : acquireLease());
     if (startsOpening) {
       var unused =
-          Futures.callOperation(() -> manager.openLease(target, HeldLease.Kind.SHARED, timeout))
+          Futures.callOperation(
+                  () -> manager.openLease(target, HeldLease.Kind.SHARED, timeout, label))
               .whenComplete((lease, failure) -> finishOpening(successor, lease, failure));
     }
     return result;
+  }
+
+  public synchronized boolean isCurrentLease(long leaseId) {
+    return current != null && current.getId() == leaseId;
   }
 
   private boolean isRotationDue() {

@@ -5,7 +5,6 @@ import java.lang.management.ThreadInfo;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -50,15 +49,7 @@ final class CallbackPool implements Executor {
   CallbackPool(int threadCount, ThreadFactory threadFactory, ScheduledExecutorService timer) {
     this.threadCount = threadCount;
     this.timer = timer;
-    threads =
-        new ThreadPoolExecutor(
-            threadCount,
-            Integer.MAX_VALUE,
-            SystemScheduler.IDLE_THREAD_TIMEOUT_SECONDS,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            threadFactory);
-    threads.allowCoreThreadTimeOut(true);
+    threads = new QueueingThreadPool(threadCount, threadFactory, timer);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.tablelog.core.runtime;
 
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -9,7 +10,6 @@ import java.time.InstantSource;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -26,7 +26,7 @@ public final class SystemScheduler implements Scheduler {
   private static final SystemScheduler INSTANCE = new SystemScheduler();
 
   private final ScheduledThreadPoolExecutor timer =
-      new ScheduledThreadPoolExecutor(1, createThreadFactory("timer"));
+      new ScheduledThreadPoolExecutor(1, createThreadFactory("timer", TimerThread::new));
   private final ThreadPoolExecutor foreground =
       createPool(countThreads(1) + SPARE_THREAD_COUNT, "task");
 
@@ -125,31 +125,45 @@ public final class SystemScheduler implements Scheduler {
     return Math.max(2, Runtime.getRuntime().availableProcessors() / processorsPerThread);
   }
 
-  private static ThreadPoolExecutor createPool(int threadCount, String name) {
-    ThreadPoolExecutor pool =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            IDLE_THREAD_TIMEOUT_SECONDS,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            createThreadFactory(name));
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
+  private ThreadPoolExecutor createPool(int threadCount, String name) {
+    return new QueueingThreadPool(threadCount, createThreadFactory(name), timer);
   }
 
   private static ThreadFactory createThreadFactory(String name) {
+    return createThreadFactory(name, Thread::new);
+  }
+
+  private static ThreadFactory createThreadFactory(String name, ThreadFactory threads) {
     return new ThreadFactoryBuilder()
-        .setThreadFactory(SystemScheduler::createThread)
+        .setThreadFactory(task -> setClassLoader(threads.newThread(task)))
         .setDaemon(true)
         .setNameFormat("tablelog-" + name + "-%d")
         .build();
   }
 
   /** A thread would inherit its first caller's class loader, which Flink closes with that job. */
-  private static Thread createThread(Runnable task) {
-    Thread thread = new Thread(task);
+  private static Thread setClassLoader(Thread thread) {
     thread.setContextClassLoader(SystemScheduler.class.getClassLoader());
     return thread;
+  }
+
+  /** The pools retry their starts through the timer, so its own start can only wait. */
+  private static final class TimerThread extends Thread {
+    TimerThread(Runnable task) {
+      super(task);
+    }
+
+    @Override
+    public synchronized void start() {
+      while (true) {
+        try {
+          super.start();
+          return;
+        } catch (OutOfMemoryError threadLimit) {
+          Uninterruptibles.sleepUninterruptibly(
+              QueueingThreadPool.START_RETRY_DELAY.toNanos(), TimeUnit.NANOSECONDS);
+        }
+      }
+    }
   }
 }

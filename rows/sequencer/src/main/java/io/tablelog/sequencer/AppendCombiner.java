@@ -103,8 +103,12 @@ final class AppendCombiner {
       valueByteCount += append.content().rows().getByteCount();
       group.add(append);
     }
-    runningGroupCount++;
-    THREADS.execute(() -> runGroup(group));
+    try {
+      THREADS.execute(() -> runGroup(group));
+      runningGroupCount++;
+    } catch (OutOfMemoryError threadLimit) {
+      group.forEach(append -> append.outcome().completeExceptionally(threadLimit));
+    }
     if (queue.isEmpty()) {
       isWithinInterval = true;
       scheduler.scheduleTask(GROUP_INTERVAL, this::endInterval);

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /** The batches that wait for a sequencer, in the order of their submission. Not thread-safe. */
 final class BatchQueue {
@@ -35,8 +36,10 @@ final class BatchQueue {
   /**
    * Removes the first batch, and those after it that fit one group. A copy of a member, or a lower
    * batch of its writer, stays for the next group, with that writer's later batches.
+   *
+   * @param fitsMemory tests the sum of the members' {@link WaitingBatch#estimateWorkingByteCount}
    */
-  List<WaitingBatch> takeGroup() {
+  List<WaitingBatch> takeGroup(LongPredicate fitsMemory) {
     List<WaitingBatch> group = new ArrayList<>();
     Set<BatchId> ids = new HashSet<>();
     Map<String, Long> highestNumbers = new HashMap<>();
@@ -45,6 +48,7 @@ final class BatchQueue {
     long changeCount = 0;
     long byteCount = 0;
     long memberByteCount = 0;
+    long workingByteCount = 0;
     while (!batches.isEmpty()) {
       WaitingBatch next = batches.element();
       BatchId id = next.member().getBatch();
@@ -60,10 +64,12 @@ final class BatchQueue {
       changeCount += next.changes().getChangeCount();
       byteCount += next.changes().getByteCount();
       memberByteCount += next.member().getByteCount();
+      workingByteCount += next.estimateWorkingByteCount();
       boolean fits =
           changeCount <= MAX_GROUP_CHANGE_COUNT
               && byteCount <= MAX_GROUP_BYTE_COUNT
-              && memberByteCount < GroupedBatch.MAX_GROUP_BYTE_COUNT;
+              && memberByteCount < GroupedBatch.MAX_GROUP_BYTE_COUNT
+              && fitsMemory.test(workingByteCount);
       if (!fits && !group.isEmpty()) {
         break;
       }

@@ -169,11 +169,15 @@ final class GroupChanges {
     IdentityHashMap<DataFile, Deletion> deletions = new IdentityHashMap<>();
     for (StoredRow row : liveRows) {
       if (states[row.keyNumber()].deletesStoredRows()) {
-        deletions
-            .computeIfAbsent(
-                row.file(), file -> new Deletion(row.deletedPositions(), new RoaringBitmap()))
-            .additional()
-            .add(row.position());
+        RoaringBitmap positions =
+            deletions
+                .computeIfAbsent(
+                    row.file(), file -> new Deletion(row.deletedPositions(), new RoaringBitmap()))
+                .additional();
+        positions.add(row.position());
+        if (row.otherPositions() != null) {
+          positions.or(row.otherPositions());
+        }
       }
     }
     return ImmutableSortedMap.copyOf(deletions);

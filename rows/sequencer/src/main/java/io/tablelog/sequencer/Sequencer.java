@@ -9,10 +9,12 @@ import io.tablelog.client.GroupedBatch;
 import io.tablelog.client.LeaseClosedException;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
+import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.file.Partition;
+import io.tablelog.core.runtime.CallerRunsExecutor;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.parquet.store.DamagedObjectException;
@@ -21,6 +23,8 @@ import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.sequencer.index.KeyIndex;
 import io.tablelog.sequencer.index.KeySet;
+import io.tablelog.storage.ObjectNotFoundException;
+import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +61,11 @@ public final class Sequencer implements AutoCloseable {
               .setDaemon(true)
               .setNameFormat("tablelog-sequencer-%d")
               .build());
+
+  /** A commit in progress must end also while the process cannot start threads. */
+  private static final Executor STEPS = new CallerRunsExecutor(THREADS);
+
+  private record PreparedGroup(GroupCommit commit, long leaseId) {}
 
   private final SequencerContext context;
   private final TransactionSource transactions;
@@ -88,7 +98,7 @@ public final class Sequencer implements AutoCloseable {
   /** {@code idleListener} runs after the sequencer has discarded its index. */
   Sequencer(SequencerContext context, Runnable idleListener) {
     this.context = context;
-    this.transactions = new TransactionSource(context.table(), THREADS);
+    this.transactions = new TransactionSource(context.table(), STEPS);
     this.idleListener = idleListener;
   }
 
@@ -111,7 +121,7 @@ public final class Sequencer implements AutoCloseable {
       monitor.leave();
     }
     // A caller's callback must not delay the other batches.
-    return batch.outcome().whenCompleteAsync((result, failure) -> {}, THREADS);
+    return batch.outcome().whenCompleteAsync((result, failure) -> {}, STEPS);
   }
 
   /** Loads the part of the index that {@code changes} would need, and commits nothing. */
@@ -186,6 +196,28 @@ public final class Sequencer implements AutoCloseable {
   }
 
   private void runWorker() {
+    try {
+      commitUntilIdle();
+    } catch (RuntimeException | Error failure) {
+      abortWorker(failure);
+    }
+    idleListener.run();
+  }
+
+  /** Fails the waiting batches, so that the next one starts another worker. */
+  private void abortWorker(Throwable failure) {
+    monitor.enter();
+    try {
+      hasWorker = false;
+      while (!queue.isEmpty()) {
+        failBatches(queue.takeGroup(byteCount -> true), failure);
+      }
+    } finally {
+      monitor.leave();
+    }
+  }
+
+  private void commitUntilIdle() {
     do {
       isStandby = false;
       for (List<WaitingBatch> group = takeGroup(INDEX_IDLE_TIMEOUT);
@@ -196,7 +228,6 @@ public final class Sequencer implements AutoCloseable {
       }
       markerCompaction.join();
     } while (!tryStopWorker());
-    idleListener.run();
   }
 
   /**
@@ -207,16 +238,14 @@ public final class Sequencer implements AutoCloseable {
     CommitAttempts previous = CommitAttempts.createFinished();
     for (var next = firstGroup; !next.isEmpty(); next = takeGroup(LEASE_IDLE_TIMEOUT)) {
       List<WaitingBatch> group = new ArrayList<>(next);
-      CompletableFuture<GroupCommit> prepared =
-          CompletableFuture.completedFuture(previous)
-              .thenApply(attempts -> prepareGroup(group, attempts));
-      previous.awaitEnd();
-      CommitAttempts attempts = new CommitAttempts();
-      var unused =
-          CompletableFuture.runAsync(
-                  () -> commitGroup(group, prepared, attempts::recordAttempt), THREADS)
-              .thenRun(transactions::openLeasesAhead)
-              .whenComplete((result, failure) -> attempts.recordEnd());
+      CommitAttempts attempts;
+      try {
+        attempts = startGroup(group, previous);
+      } catch (RuntimeException | Error failure) {
+        previous.awaitEnd();
+        failBatches(group, failure);
+        continue;
+      }
       if (interleaving.isWriteExpected()) {
         attempts.awaitEnd();
       } else {
@@ -227,24 +256,55 @@ public final class Sequencer implements AutoCloseable {
     previous.awaitEnd();
   }
 
+  /** Waits for the group's memory, prepares it, and starts its commit after {@code previous}. */
+  private CommitAttempts startGroup(List<WaitingBatch> group, CommitAttempts previous) {
+    WorkingMemory.Allocation memory =
+        WorkingMemory.GROUPS.allocateBytes(
+            group.stream().mapToLong(WaitingBatch::estimateWorkingByteCount).sum());
+    try {
+      CompletableFuture<PreparedGroup> prepared =
+          CompletableFuture.completedFuture(previous)
+              .thenApply(attempts -> prepareGroup(group, attempts, memory::tryGrowTo));
+      previous.awaitEnd();
+      CommitAttempts attempts = new CommitAttempts();
+      var unused =
+          CompletableFuture.runAsync(
+                  () -> commitGroup(group, prepared, attempts::recordAttempt), STEPS)
+              .thenRun(transactions::openLeasesAhead)
+              .whenComplete(
+                  (result, failure) -> {
+                    memory.close();
+                    attempts.recordEnd();
+                    if (failure != null) {
+                      failBatches(group, failure);
+                    }
+                  });
+      return attempts;
+    } catch (RuntimeException | Error failure) {
+      memory.close();
+      throw failure;
+    }
+  }
+
   /**
    * Uploads the files of {@code group} during each attempt of the {@code previous} commit. After a
    * conflict of that commit, the group gets the batches that have arrived meanwhile.
    */
-  private GroupCommit prepareGroup(List<WaitingBatch> group, CommitAttempts previous) {
-    GroupCommit commit =
-        new GroupCommit(context, transactions.beginTransaction(), interleaving, group);
+  private PreparedGroup prepareGroup(
+      List<WaitingBatch> group, CommitAttempts previous, LongPredicate fitsMemory) {
+    Transaction transaction = transactions.beginTransaction();
+    GroupCommit commit = new GroupCommit(context, transaction, interleaving, group);
     try {
       commit.completeDuplicates();
       previous.takeNextAttempt().ifPresent(commit::uploadAhead);
       for (var redo = previous.takeNextAttempt();
           redo.isPresent();
           redo = previous.takeNextAttempt()) {
-        commit.setMembers(extendGroup(group));
+        commit.setMembers(extendGroup(group, fitsMemory));
         commit.completeDuplicates();
         commit.uploadAhead(redo.get());
       }
-      return commit;
+      return new PreparedGroup(commit, transaction.getFileAllocator().getLeaseId());
     } catch (Error failure) {
       commit.close();
       throw failure;
@@ -252,12 +312,12 @@ public final class Sequencer implements AutoCloseable {
   }
 
   /** Moves the waiting batches that fit into {@code group}, and returns it. */
-  private List<WaitingBatch> extendGroup(List<WaitingBatch> group) {
+  private List<WaitingBatch> extendGroup(List<WaitingBatch> group, LongPredicate fitsMemory) {
     monitor.enter();
     try {
       queue.returnGroup(group);
       group.clear();
-      group.addAll(queue.takeGroup());
+      group.addAll(queue.takeGroup(fitsMemory));
       return group;
     } finally {
       monitor.leave();
@@ -271,7 +331,7 @@ public final class Sequencer implements AutoCloseable {
       var unused =
           monitor.waitForUninterruptibly(
               monitor.newGuard(() -> isClosed || !queue.isEmpty()), timeout);
-      return queue.takeGroup();
+      return queue.takeGroup(byteCount -> byteCount <= WorkingMemory.GROUPS.getByteCount());
     } finally {
       monitor.leave();
     }
@@ -293,34 +353,55 @@ public final class Sequencer implements AutoCloseable {
   /** Gives every batch of {@code group} its outcome. */
   private void commitGroup(
       List<WaitingBatch> group,
-      @Nullable CompletableFuture<GroupCommit> prepared,
+      @Nullable CompletableFuture<PreparedGroup> prepared,
       Consumer<GroupEdits> editsListener) {
     int leaseCount = 1;
     for (List<WaitingBatch> batches = group;
         !batches.isEmpty();
         batches = listUndecided(batches), prepared = null) {
-      try (GroupCommit commit =
-          prepared == null
-              ? prepareGroup(batches, CommitAttempts.createFinished())
-              : Transfers.awaitResult(prepared)) {
-        compactMarkers(commit.commitBatches(editsListener));
+      try {
+        runTransaction(
+            prepared == null
+                ? prepareGroup(batches, CommitAttempts.createFinished(), byteCount -> false)
+                : Transfers.awaitResult(prepared),
+            editsListener);
       } catch (RuntimeException | Error failure) {
-        if (!(failure instanceof LeaseClosedException && leaseCount++ < MAX_LEASE_COUNT)) {
+        if (failure instanceof LeaseClosedException && leaseCount++ < MAX_LEASE_COUNT) {
+          // The pause that has closed this lease has closed the prepared ones too.
+          transactions.releaseLease();
+        } else {
           isolateFailure(listUndecided(batches), failure);
         }
       }
     }
   }
 
-  /** An invalid value or a damaged file may concern only one batch, which bisection then finds. */
+  private void runTransaction(PreparedGroup prepared, Consumer<GroupEdits> editsListener) {
+    try (GroupCommit commit = prepared.commit()) {
+      try {
+        compactMarkers(commit.commitBatches(editsListener));
+      } catch (ObjectNotFoundException missing) {
+        // Throws if the lease has closed, after which cleanup may delete the files that it pinned.
+        context.table().renewLease(prepared.leaseId());
+        throw missing;
+      }
+    }
+  }
+
+  /** An invalid value or an unreadable file may concern only one batch, which bisection finds. */
   private void isolateFailure(List<WaitingBatch> batches, Throwable failure) {
     if (batches.size() > 1
         && (failure instanceof IllegalArgumentException
-            || failure instanceof DamagedObjectException)) {
+            || failure instanceof DamagedObjectException
+            || (failure instanceof StorageException storage && !storage.isRetryable()))) {
       commitGroup(batches.subList(0, batches.size() / 2), null, edits -> {});
       commitGroup(batches.subList(batches.size() / 2, batches.size()), null, edits -> {});
       return;
     }
+    failBatches(batches, failure);
+  }
+
+  private void failBatches(List<WaitingBatch> batches, Throwable failure) {
     if (failure instanceof Error) {
       // It may have interrupted an update of the index.
       context.index().clearCache();
@@ -341,7 +422,7 @@ public final class Sequencer implements AutoCloseable {
     MarkerCompactor compactor =
         new MarkerCompactor(context.table(), context.fileStores(), context.writerOptions());
     markerCompaction =
-        CompletableFuture.runAsync(() -> compactor.compactPartitions(partitions), THREADS)
+        CompletableFuture.runAsync(() -> compactor.compactPartitions(partitions), STEPS)
             .exceptionally(
                 failure -> {
                   LOG.debug(

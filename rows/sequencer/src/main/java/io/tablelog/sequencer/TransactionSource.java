@@ -1,8 +1,12 @@
 package io.tablelog.sequencer;
 
+import com.google.common.collect.Comparators;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.parquet.store.Transfers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -18,6 +22,9 @@ final class TransactionSource {
 
   /** Leases that open together share a log object, for which the next group may have to wait. */
   private static final int MAX_PREPARED_COUNT = 10;
+
+  /** The leases of a killed sequencer pin their versions for this long. */
+  private static final Duration MAX_LEASE_TIMEOUT = Duration.ofMinutes(1);
 
   private final Table table;
   private final Executor executor;
@@ -36,7 +43,7 @@ final class TransactionSource {
     CompletableFuture<Transaction> next = prepared.poll();
 
     return next == null || next.isCompletedExceptionally()
-        ? table.beginTransaction()
+        ? openTransaction()
         : Transfers.awaitResult(next);
   }
 
@@ -46,7 +53,7 @@ final class TransactionSource {
   synchronized void openLeasesAhead() {
     if (prepared.size() < MIN_PREPARED_COUNT) {
       while (prepared.size() < Math.min(commitCount, MAX_PREPARED_COUNT)) {
-        prepared.add(CompletableFuture.supplyAsync(table::beginTransaction, executor));
+        prepared.add(CompletableFuture.supplyAsync(this::openTransaction, executor));
       }
     }
     commitCount++;
@@ -54,14 +61,17 @@ final class TransactionSource {
 
   /** Closes the prepared transactions, so that an idle sequencer pins no version. */
   synchronized void releaseLease() {
-    prepared.stream()
-        .map(
-            next ->
-                next.thenAcceptAsync(Transaction::close, executor)
-                    .exceptionally(neverOpened -> null))
-        .toList()
-        .forEach(CompletableFuture::join);
-    prepared.clear();
+    List<CompletableFuture<Void>> closures = new ArrayList<>();
+    // The next group may take a transaction meanwhile.
+    for (var next = prepared.poll(); next != null; next = prepared.poll()) {
+      closures.add(
+          next.thenAcceptAsync(Transaction::close, executor).exceptionally(neverOpened -> null));
+    }
+    closures.forEach(CompletableFuture::join);
     commitCount = 0;
+  }
+
+  private Transaction openTransaction() {
+    return table.beginTransaction(Comparators.min(table.getLeaseTimeout(), MAX_LEASE_TIMEOUT));
   }
 }

@@ -20,6 +20,9 @@ final class ObservedStore {
   private volatile CompletableFuture<Void> uploadStart = new CompletableFuture<>();
   private volatile CompletableFuture<Void> resumption = CompletableFuture.completedFuture(null);
 
+  private final CompletableFuture<Void> readStart = new CompletableFuture<>();
+  private volatile CompletableFuture<Void> readResumption = CompletableFuture.completedFuture(null);
+
   ObjectStore getUnobservedStore() {
     return memory;
   }
@@ -36,6 +39,10 @@ final class ObservedStore {
               return resumed.thenCompose(unused -> memory.putObject(key, (byte[]) arguments[1]));
             } else if (method.getName().matches("getObject|getRange")) {
               readKeys.add(key);
+              if (!readResumption.isDone()) {
+                readStart.complete(null);
+                readResumption.join();
+              }
             }
           }
           return method.invoke(memory, arguments);
@@ -56,5 +63,17 @@ final class ObservedStore {
 
   void resumeUploads() {
     resumption.complete(null);
+  }
+
+  /** Like {@link #pauseAtUpload}, for reads, whose threads block. It works once. */
+  <T> T pauseAtRead(Supplier<T> submit) {
+    readResumption = new CompletableFuture<>();
+    T result = submit.get();
+    readStart.join();
+    return result;
+  }
+
+  void resumeReads() {
+    readResumption.complete(null);
   }
 }

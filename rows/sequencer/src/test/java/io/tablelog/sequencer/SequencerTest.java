@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
+import io.tablelog.client.Append;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.CommitOutcomeUnknownException;
@@ -16,6 +17,7 @@ import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
@@ -26,8 +28,10 @@ import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionScope;
 import io.tablelog.jobs.compaction.Compactors;
 import io.tablelog.jobs.compaction.LocalGroupCopier;
+import io.tablelog.parquet.deletion.DeletionVectorWriter;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
+import io.tablelog.parquet.write.TableWriter;
 import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.sequencer.index.IndexMemory;
 import io.tablelog.sequencer.index.KeyIndex;
@@ -48,6 +52,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
 
 final class SequencerTest {
   private static final String SCHEMA =
@@ -331,6 +336,109 @@ final class SequencerTest {
     assertThat(table.getSnapshot().scanFiles(Predicates.alwaysTrue()))
         .singleElement()
         .matches(file -> file.findUpload().leaseId() != leaseId);
+  }
+
+  @Test
+  void failsOnlyTheBatchThatNeedsAMissingFile() {
+    createTable(null);
+    commitChange(addUpsert(1, "a"));
+    String path = table.getSnapshot().scanFiles(Predicates.equal("id", 1)).get(0).getPath();
+    table.getObjectStore().deleteObjects(List.of(path)).join();
+
+    List<CompletableFuture<Committed>> outcomes =
+        submitGroup(
+            createBatch(List.of(addUpsert(1, "b"))), createBatch(List.of(addUpsert(5, "b"))));
+
+    assertThatThrownBy(outcomes.get(0)::join).hasMessageContaining(path);
+    assertThat(outcomes.get(1).join().duplicate()).isFalse();
+    assertThat(readTags(5)).containsExactly("b");
+  }
+
+  @Test
+  void startsAgainIfAFileWasDeletedAfterItsLeaseClosed() {
+    createTable(null);
+    try (Sequencer sequencer = createSequencer(table)) {
+      submitChange(sequencer, addUpsert(1, "a")).join();
+    }
+    String path = table.getSnapshot().scanFiles(Predicates.equal("id", 1)).get(0).getPath();
+    CompletableFuture<Committed> paused =
+        store.pauseAtRead(() -> submitBatch(createBatch(List.of(addUpsert(1, "b")))));
+    try (Catalog other = Catalog.builder().setObjectStore(store.getUnobservedStore()).build()) {
+      Table handle = other.loadTable("t");
+      handle.getLeases().forEach(lease -> handle.releaseLease(lease.id()));
+      KeyedTable.of(handle).commitWithoutBatchId(createBatch(List.of(addDelete(1))));
+      handle.getObjectStore().deleteObjects(List.of(path)).join();
+    }
+
+    store.resumeReads();
+
+    assertThat(paused.join().duplicate()).isFalse();
+    assertThat(readTags(1)).containsExactly("b");
+  }
+
+  @Test
+  void commitsAfterAllOfItsPreparedLeasesHaveClosed() {
+    createTable(null);
+    // A busy sequencer opens up to ten leases ahead.
+    for (int id = 0; id < 50 && table.getLeases().size() < 7; id++) {
+      commitChange(addUpsert(id, "a"));
+    }
+    table.getLeases().forEach(lease -> table.releaseLease(lease.id()));
+
+    commitChange(addUpsert(1, "b"));
+
+    assertThat(readTags(1)).containsExactly("b");
+  }
+
+  @Test
+  void pinsVersionsForAtMostAMinuteAfterItIsKilled() {
+    createTable(null);
+    CompletableFuture<Committed> paused =
+        store.pauseAtUpload(() -> submitBatch(createBatch(List.of(addUpsert(1, "a")))));
+    Duration timeout = Iterables.getOnlyElement(table.getLeases()).timeout();
+    store.resumeUploads();
+    paused.join();
+
+    assertThat(timeout).isEqualTo(Duration.ofMinutes(1));
+  }
+
+  @Test
+  void updatesTheLatestLiveRowOfARepeatedKey() {
+    createTable("seen");
+    try (Append append = table.beginAppend();
+        TableWriter writer =
+            new TableWriter(
+                table.getDefinition(),
+                table.getObjectStore(),
+                append.getFileAllocator()::allocatePath,
+                WriterOptions.DEFAULT)) {
+      for (long id = 1; id <= 2; id++) {
+        for (long seen : List.of(10L, 40L, 30L, 20L)) {
+          writer.writeRow(new Object[] {id, "old", seen, "seen " + seen});
+        }
+      }
+      append.addFiles(writer.finishFiles());
+      append.commitWithoutBatchId();
+    }
+    try (Transaction deletion = table.beginTransaction()) {
+      DataFile file = deletion.scanFiles(Predicates.alwaysTrue()).get(0);
+      var vectors =
+          new DeletionVectorWriter(
+              table.getObjectStore(), deletion.getFileAllocator()::allocateVectorPath);
+      deletion.replaceVector(file, vectors.addVector(file, RoaringBitmap.bitmapOf(1), 1));
+      vectors.uploadVectors().join();
+      deletion.commitWithoutBatchId();
+    }
+
+    commitChange(
+        batch ->
+            batch
+                .addUpsert(Map.of("id", 1, "tag", "new", "seen", 35))
+                .addUpsert(Map.of("id", 2, "tag", "late", "seen", 35)));
+
+    assertThat(KeyedTable.of(table).lookUpRows(Map.of("id", 1)))
+        .containsExactly(Map.of("id", 1L, "tag", "new", "seen", 35L, "note", "seen 30"));
+    assertThat(readTags(2)).containsExactly("old", "old", "old", "old");
   }
 
   @Test

@@ -13,9 +13,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +41,8 @@ public final class ChildSequencer implements SequencerEndpoint {
   private final Scheduler scheduler;
 
   /** One thread reads the child's output, and the other checks it. */
-  private final ScheduledExecutorService executor =
-      Executors.newScheduledThreadPool(
+  private final ScheduledThreadPoolExecutor executor =
+      new ScheduledThreadPoolExecutor(
           2,
           new ThreadFactoryBuilder()
               .setDaemon(true)
@@ -64,6 +63,8 @@ public final class ChildSequencer implements SequencerEndpoint {
     this.createBuilder = createBuilder;
     this.warehouse = warehouse;
     this.scheduler = scheduler;
+    // At a limit on processes, a later start could fail and leave its task without a thread.
+    executor.prestartAllCoreThreads();
   }
 
   @Override
@@ -117,7 +118,7 @@ public final class ChildSequencer implements SequencerEndpoint {
     String problem;
     try {
       problem = "The sequencer exited with code " + superviseChild(started);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       problem = "Cannot run the sequencer: " + e;
     }
     synchronized (this) {
@@ -136,7 +137,6 @@ public final class ChildSequencer implements SequencerEndpoint {
     Map<String, String> environment = Map.copyOf(builder.environment());
     builder.environment().put(SequencerServer.TOKEN_VARIABLE, UUID.randomUUID().toString());
     Process child = startProcess(builder);
-    var unused = started.orTimeout(START_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     Future<?> watchdog =
         executor.scheduleWithFixedDelay(
             () -> checkChild(child.toHandle(), started, environment),
@@ -144,6 +144,7 @@ public final class ChildSequencer implements SequencerEndpoint {
             CHECK_INTERVAL.toMillis(),
             TimeUnit.MILLISECONDS);
     try (BufferedReader output = child.inputReader(UTF_8)) {
+      var unused = started.orTimeout(START_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
       for (String line = output.readLine(); line != null; line = output.readLine()) {
         if (line.startsWith(ADDRESS_PREFIX)) {
           started.complete(

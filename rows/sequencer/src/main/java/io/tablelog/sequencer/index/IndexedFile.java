@@ -100,21 +100,25 @@ final class IndexedFile {
   }
 
   /**
-   * Yields the rows of {@code keys}, deleted or not. Reads on {@code executor}.
+   * Yields the rows of {@code keys} that are not in {@code excluded}. Reads on {@code executor}.
    *
    * @param keys null to load all segments
    */
   CompletableFuture<List<KeySegment.Match>> findMatches(
-      @Nullable KeySelection keys, long searchNumber, TableReader reader, Executor executor) {
+      @Nullable KeySelection keys,
+      DeletedPositions excluded,
+      long searchNumber,
+      TableReader reader,
+      Executor executor) {
     synchronized (this) {
       lastSearchNumber = searchNumber;
       Map<Slot, ImmutableIntArray> selected = selectSlots(keys);
       if (!slots.isEmpty() && selected.keySet().stream().allMatch(slot -> slot.segment != null)) {
-        return probeSlots(selected, keys, executor);
+        return probeSlots(selected, keys, excluded, executor);
       }
     }
     return completedFuture(file)
-        .thenComposeAsync(unused -> loadAndProbe(keys, reader, executor), executor);
+        .thenComposeAsync(unused -> loadAndProbe(keys, excluded, reader, executor), executor);
   }
 
   /** Frees the segments that no search from {@code searchNumber} on has used. */
@@ -156,7 +160,10 @@ final class IndexedFile {
 
   /** The result keeps no segment, so those that exceed the memory are freed one by one. */
   private static CompletableFuture<List<KeySegment.Match>> probeSlots(
-      Map<Slot, ImmutableIntArray> selected, @Nullable KeySelection keys, Executor executor) {
+      Map<Slot, ImmutableIntArray> selected,
+      @Nullable KeySelection keys,
+      DeletedPositions excluded,
+      Executor executor) {
     List<CompletableFuture<List<KeySegment.Match>>> probes = new ArrayList<>();
     selected.forEach(
         (slot, keyNumbers) ->
@@ -166,7 +173,7 @@ final class IndexedFile {
                         segment ->
                             keys == null
                                 ? List.of()
-                                : segment.findMatches(keys.getKeys(), keyNumbers),
+                                : segment.findMatches(keys.getKeys(), keyNumbers, excluded),
                         keyNumbers.length() < MIN_PARALLEL_KEY_COUNT
                             ? MoreExecutors.directExecutor()
                             : executor)));
@@ -175,7 +182,10 @@ final class IndexedFile {
   }
 
   private CompletableFuture<List<KeySegment.Match>> loadAndProbe(
-      @Nullable KeySelection keys, TableReader reader, Executor executor) {
+      @Nullable KeySelection keys,
+      DeletedPositions excluded,
+      TableReader reader,
+      Executor executor) {
     OpenedFile opened = Transfers.awaitResult(reader.readFooter(file));
     if (!hasLayout()) {
       setLayout(FileLayout.readLayout(reader.getDefinition(), opened, columns.getKeyFields()));
@@ -190,7 +200,7 @@ final class IndexedFile {
           loads.add(new Load(slot, slot.segment));
         }
       }
-      matches = probeSlots(selected, keys, MoreExecutors.directExecutor());
+      matches = probeSlots(selected, keys, excluded, MoreExecutors.directExecutor());
     }
     var tasks =
         FileGroups.splitByWeight(

@@ -6,6 +6,7 @@ import io.tablelog.client.Table;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.MarkerFiles;
+import io.tablelog.core.runtime.CallerRunsExecutor;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.deletion.DeletedPositions;
 import io.tablelog.parquet.read.TableReader;
@@ -169,7 +170,7 @@ public final class KeyIndex {
         && file.getPhysicalRowCount() * Long.BYTES < memory.getFreeByteCount()) {
       var unused =
           getOrAddFile(file, IndexedColumns.of(reader.getDefinition()))
-              .findMatches(null, searchCount.get(), reader, executor);
+              .findMatches(null, DeletedPositions.NONE, searchCount.get(), reader, executor);
     }
   }
 
@@ -186,6 +187,6 @@ public final class KeyIndex {
                 .setNameFormat("tablelog-key-index-%d")
                 .build());
     pool.allowCoreThreadTimeOut(true);
-    return pool;
+    return new CallerRunsExecutor(pool);
   }
 }

@@ -33,6 +33,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Finds the rows of one set of keys in successive lists of files. It probes each file once, so a
@@ -88,7 +89,7 @@ public final class KeySearch {
       IndexedFile indexed = requireNonNull(indexedFiles.get(file));
       DeletedPositions deleted = vectors.next();
       indexed.readPositions = deleted;
-      var matches = Transfers.awaitResult(requireNonNull(matchesByFile.get(indexed)));
+      var matches = awaitMatches(file, indexed, deleted);
       filters.add(() -> selectRows(file, deleted, matches));
     }
     return filters.parallelStream().map(Supplier::get).flatMap(List::stream).toList();
@@ -104,9 +105,45 @@ public final class KeySearch {
     IndexedFile indexed = index.getOrAddFile(file, holdsDigests ? IndexedColumns.DIGESTS : columns);
     var earlier = matchesByFile.get(indexed);
     if (earlier == null || earlier.isCompletedExceptionally()) {
-      matchesByFile.put(indexed, indexed.findMatches(selection, searchNumber, reader, executor));
+      matchesByFile.put(
+          indexed,
+          indexed.findMatches(selection, DeletedPositions.NONE, searchNumber, reader, executor));
     }
     return Optional.of(indexed);
+  }
+
+  /** Probes again if a deleted row of a repeated key hides a live one. */
+  private List<KeySegment.Match> awaitMatches(
+      DataFile file, IndexedFile indexed, DeletedPositions deleted) {
+    var matches = Transfers.awaitResult(requireNonNull(matchesByFile.get(indexed)));
+    boolean hidesLiveRow =
+        !MarkerFiles.isMarkerFile(file)
+            && matches.stream()
+                .anyMatch(
+                    match ->
+                        match.otherPositions() != null
+                            && deleted.containsPosition(match.position())
+                            && findLivePositions(match.otherPositions(), deleted) != null);
+    return hidesLiveRow
+        ? Transfers.awaitResult(
+            indexed.findMatches(
+                requireNonNull(selectKeys(file.getPartition())),
+                deleted,
+                searchNumber,
+                reader,
+                executor))
+        : matches;
+  }
+
+  /** Returns null if none of {@code positions} is live. */
+  private static @Nullable RoaringBitmap findLivePositions(
+      @Nullable RoaringBitmap positions, DeletedPositions deleted) {
+    if (positions == null) {
+      return null;
+    }
+    RoaringBitmap live = new RoaringBitmap();
+    positions.stream().filter(position -> !deleted.containsPosition(position)).forEach(live::add);
+    return live.isEmpty() ? null : live;
   }
 
   private List<StoredRow> selectRows(
@@ -125,7 +162,14 @@ public final class KeySearch {
         for (int keyNumber :
             holdsDigests ? keyNumbersByDigest.get(match.keyNumber()) : List.of(match.keyNumber())) {
           rows.add(
-              new StoredRow(keyNumber, file, deleted, match.position(), rowId, match.sequence()));
+              new StoredRow(
+                  keyNumber,
+                  file,
+                  deleted,
+                  match.position(),
+                  rowId,
+                  match.sequence(),
+                  holdsMarkers ? null : findLivePositions(match.otherPositions(), deleted)));
         }
       }
     }

@@ -3,9 +3,13 @@ package io.tablelog.sequencer.index;
 import com.google.common.primitives.ImmutableIntArray;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.batch.ScalarVector;
+import io.tablelog.parquet.deletion.DeletedPositions;
 import io.tablelog.parquet.read.PageBounds;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The indexed columns of consecutive rows of a file, deleted or not, with a hash table over their
@@ -21,10 +25,30 @@ final class KeySegment {
   private static final int OVERHEAD_BYTE_COUNT = 1024;
 
   /**
-   * A row of a searched key. {@code rowId} is {@link StoredRow#NO_ROW_ID} if its file had none to
-   * give.
+   * The row of a searched key that has the highest sequence value, row id and position, and the
+   * positions of its other rows, if it has any. {@code rowId} is {@link StoredRow#NO_ROW_ID} if its
+   * file had none to give.
    */
-  record Match(int keyNumber, int position, long rowId, long sequence) {}
+  record Match(
+      int keyNumber,
+      int position,
+      long rowId,
+      long sequence,
+      @Nullable RoaringBitmap otherPositions) {
+    private static final Comparator<Match> PRECEDENCE =
+        Comparator.comparingLong(Match::sequence)
+            .thenComparingLong(Match::rowId)
+            .thenComparingInt(Match::position);
+
+    /** Combines this match with that of one more row, and takes over its bitmap. */
+    private Match addRow(Match row) {
+      RoaringBitmap others = otherPositions == null ? new RoaringBitmap() : otherPositions;
+      boolean precedes = PRECEDENCE.compare(this, row) > 0;
+      Match winner = precedes ? this : row;
+      others.add(precedes ? row.position : position);
+      return new Match(keyNumber, winner.position, winner.rowId, winner.sequence, others);
+    }
+  }
 
   private final IndexedColumns layout;
   private final int firstPosition;
@@ -66,18 +90,27 @@ final class KeySegment {
         + columns.stream().mapToLong(PackedColumn::getByteCount).sum();
   }
 
-  List<Match> findMatches(KeySet keys, ImmutableIntArray keyNumbers) {
+  /** Returns at most one match for each key, among the rows that are not in {@code excluded}. */
+  List<Match> findMatches(KeySet keys, ImmutableIntArray keyNumbers, DeletedPositions excluded) {
     List<Match> matches = new ArrayList<>();
     for (int index = 0; index < keyNumbers.length(); index++) {
       int keyNumber = keyNumbers.get(index);
       int hash = keys.getHash(keyNumber);
       int bucket = computeBucket(hash);
       int end = (int) bucketStarts.getLong(bucket + 1);
+      Match match = null;
       for (int entryIndex = (int) bucketStarts.getLong(bucket); entryIndex < end; entryIndex++) {
         int entry = (int) entries.getLong(entryIndex);
-        if (((entry ^ hash) & TAG_MASK) == 0 && hasKey(entry >>> TAG_BIT_COUNT, keys, keyNumber)) {
-          matches.add(createMatch(entry >>> TAG_BIT_COUNT, keyNumber));
+        int rowIndex = entry >>> TAG_BIT_COUNT;
+        if (((entry ^ hash) & TAG_MASK) == 0
+            && hasKey(rowIndex, keys, keyNumber)
+            && !excluded.containsPosition(firstPosition + rowIndex)) {
+          Match row = createMatch(rowIndex, keyNumber);
+          match = match == null ? row : match.addRow(row);
         }
+      }
+      if (match != null) {
+        matches.add(match);
       }
     }
     return matches;
@@ -101,7 +134,8 @@ final class KeySegment {
         columns.get(columns.size() - 1).getLong(rowIndex, StoredRow.NO_ROW_ID),
         layout.hasSequence()
             ? columns.get(layout.keyColumnCount()).getLong(rowIndex, StoredRow.NO_SEQUENCE)
-            : StoredRow.NO_SEQUENCE);
+            : StoredRow.NO_SEQUENCE,
+        null);
   }
 
   private int computeBucket(int hash) {
