@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,13 @@ final class NewRowWriter {
   private static final long MAX_BUFFERED_BYTE_COUNT = 16 << 20;
   private static final int MAX_BUFFERED_ROW_COUNT = 1 << 14;
 
+  /** Decoding and encoding a file's rows takes up to about 60 MB, however small the file is. */
+  private static final Semaphore DECODER_PERMITS =
+      new Semaphore(Math.max(2, (int) (Runtime.getRuntime().maxMemory() >> 28)), /* fair= */ true);
+
+  /** About the most that {@link TableReader#openFiles} fetches ahead. */
+  private static final long MAX_FETCHED_BYTE_COUNT = 64 << 20;
+
   private final GroupChanges changes;
   private final TableWriter writer;
   private final boolean limitsPartitions;
@@ -42,8 +50,6 @@ final class NewRowWriter {
 
   /** For each column of the table, its index in a change batch. */
   private final int[] batchColumns;
-
-  private final RowBatch output;
 
   /** {@code writer} must write the lineage columns. */
   NewRowWriter(GroupChanges changes, TableWriter writer, boolean limitsPartitions) {
@@ -56,7 +62,6 @@ final class NewRowWriter {
         tableColumns.stream()
             .mapToInt(ChangeBatch.listColumns(changes.getDefinition())::indexOf)
             .toArray();
-    output = new RowBatch(writer.getColumns());
   }
 
   void writeRows(TableReader reader) {
@@ -79,17 +84,37 @@ final class NewRowWriter {
                 MAX_BUFFERED_BYTE_COUNT / changes.estimateRowByteCount(),
                 1,
                 MAX_BUFFERED_ROW_COUNT);
-    Lists.partition(completeRows, maxRowCount).forEach(states -> writeBatch(states, null));
-    reader
-        .openFiles(
-            List.copyOf(partialRows.keySet()),
-            tableColumns,
-            file ->
-                RoaringBitmap.bitmapOfUnordered(
-                    Ints.toArray(requireNonNull(partialRows.get(file)).keySet())))
-        .forEachRemaining(
-            rows -> writePartialRows(rows, requireNonNull(partialRows.get(rows.getFile()))));
-    writer.finishOpenFiles(ParallelColumns.LOOP);
+    writeCompleteRows(Lists.partition(completeRows, maxRowCount));
+    if (partialRows.isEmpty()) {
+      writer.finishOpenFiles(ParallelColumns.LOOP);
+    } else {
+      writePartialRows(reader, partialRows);
+    }
+  }
+
+  private void writeCompleteRows(List<List<KeyState>> chunks) {
+    RowBatch output = new RowBatch(writer.getColumns());
+    chunks.forEach(states -> writeBatch(states, null, output));
+  }
+
+  /** The size of a batch says nothing about that of its old rows, so they have their own limits. */
+  private void writePartialRows(
+      TableReader reader, Map<DataFile, Map<Integer, KeyState>> partialRows) {
+    long byteCount = partialRows.keySet().stream().mapToLong(DataFile::getByteCount).sum();
+    try (var unused =
+        WorkingMemory.OLD_FILES.allocateBytes(Math.min(byteCount, MAX_FETCHED_BYTE_COUNT))) {
+      writer.shareMemoryLimit();
+      reader
+          .openFiles(
+              List.copyOf(partialRows.keySet()),
+              tableColumns,
+              file ->
+                  RoaringBitmap.bitmapOfUnordered(
+                      Ints.toArray(requireNonNull(partialRows.get(file)).keySet())))
+          .forEachRemaining(
+              rows -> rewriteOldRows(rows, requireNonNull(partialRows.get(rows.getFile()))));
+      writer.finishOpenFiles(ParallelColumns.LOOP);
+    }
   }
 
   /** Leaves out the columns that are constant in each file, whose many ties make a sort slow. */
@@ -107,18 +132,25 @@ final class NewRowWriter {
         : new RowOrder(columns).sortRows(keys);
   }
 
-  private void writePartialRows(DataFileReader oldRows, Map<Integer, KeyState> statesByPosition) {
-    for (RowBatch batch = oldRows.readBatch(); batch != null; batch = oldRows.readBatch()) {
-      writeBatch(
-          IntStream.range(0, batch.getRowCount())
-              .mapToObj(index -> requireNonNull(statesByPosition.get(oldRows.getPosition(index))))
-              .toList(),
-          batch);
+  private void rewriteOldRows(DataFileReader oldRows, Map<Integer, KeyState> statesByPosition) {
+    DECODER_PERMITS.acquireUninterruptibly();
+    try {
+      RowBatch output = new RowBatch(writer.getColumns());
+      for (RowBatch batch = oldRows.readBatch(); batch != null; batch = oldRows.readBatch()) {
+        writeBatch(
+            IntStream.range(0, batch.getRowCount())
+                .mapToObj(index -> requireNonNull(statesByPosition.get(oldRows.getPosition(index))))
+                .toList(),
+            batch,
+            output);
+      }
+    } finally {
+      DECODER_PERMITS.release();
     }
   }
 
-  private void copyColumn(int column, List<KeyState> states, @Nullable RowBatch oldValues) {
-    ColumnVector values = output.getColumn(column);
+  private void copyColumn(
+      int column, List<KeyState> states, @Nullable RowBatch oldValues, ColumnVector values) {
     for (int index = 0; index < states.size(); index++) {
       KeyState.Upsert upsert = states.get(index).findUpsert(batchColumns[column]);
       if (upsert != null && upsert.omitsMembers(batchColumns[column])) {
@@ -135,7 +167,7 @@ final class NewRowWriter {
   }
 
   /** {@code oldValues} has the old row of each of {@code states}, or is null if they need none. */
-  private void writeBatch(List<KeyState> states, @Nullable RowBatch oldValues) {
+  private void writeBatch(List<KeyState> states, @Nullable RowBatch oldValues, RowBatch output) {
     List<KeyState.Upsert> completeUpserts =
         states.stream().flatMap(state -> Stream.ofNullable(state.findCompleteUpsert())).toList();
     if (completeUpserts.size() == states.size()) {
@@ -145,7 +177,8 @@ final class NewRowWriter {
           column -> gatherer.copyColumn(batchColumns[column], output.getColumn(column)));
     } else {
       ParallelColumns.LOOP.forEachColumn(
-          batchColumns.length, column -> copyColumn(column, states, oldValues));
+          batchColumns.length,
+          column -> copyColumn(column, states, oldValues, output.getColumn(column)));
     }
     for (KeyState state : states) {
       // The commit replaces a null with a new row id, and with its own version.
