@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +28,10 @@ final class StoreChecks {
   private static final int RACING_WRITER_COUNT = 8;
   private static final int LATENCY_SAMPLE_COUNT = 11;
   private static final int MULTIPART_BYTE_COUNT = 9 << 20;
-  private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(30);
+
+  /** Leaves a PUT two seconds of the lag that time travel tolerates. */
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(3);
+
   private static final long MAX_GET_MILLIS = 100;
   private static final long MAX_PUT_MILLIS = 200;
   private static final String CREATE_FIX =
@@ -123,7 +127,15 @@ final class StoreChecks {
   private Finding compareClocks(String name) {
     Instant startTime = Instant.now();
     store.putObject(probeKey, createContent()).join();
-    Duration skew = Duration.between(startTime, readProbe().lastModified()).abs();
+    Instant endTime = Instant.now();
+    Instant storeTime = readProbe().lastModified();
+    // The duration of a slow PUT is no difference of the clocks.
+    Duration skew =
+        Collections.max(
+            List.of(
+                Duration.ZERO,
+                Duration.between(storeTime, startTime),
+                Duration.between(endTime, storeTime)));
     String detail = "this machine and the store differ by about " + skew.toSeconds() + " s";
     return skew.compareTo(MAX_CLOCK_SKEW) <= 0
         ? Finding.createPass(name, detail)

@@ -19,7 +19,7 @@ public final class TimeSearch {
   private static final int FAN_OUT = 16;
 
   /** A writer's clock may be this far behind the store's, including the time of its PUT. */
-  private static final long MAX_CLOCK_LAG_MS = 60_000;
+  private static final long MAX_CLOCK_LAG_MS = 5_000;
 
   private final LogReader log;
   private final long timestampMs;

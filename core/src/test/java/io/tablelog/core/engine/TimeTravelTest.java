@@ -115,16 +115,27 @@ class TimeTravelTest {
     assertThat(readVersionAt(engine, createdTime.plusSeconds(1800))).isEqualTo(1);
     assertThat(readVersionAt(engine, storeTime.get())).isEqualTo(2);
 
+    // So is one that a clock of a few seconds has made wrong, but not a PUT of two seconds.
+    wallTime = storeTime.get().plusSeconds(60);
+    storeTime.set(wallTime.plusSeconds(8));
+    engine.submitCommit(table.createAppend("writer", 2, List.of()).build()).join();
+    assertThatThrownBy(() -> readVersionAt(engine, wallTime.plusSeconds(1)))
+        .hasMessageContaining("is ambiguous");
+    wallTime = storeTime.get().plusSeconds(60);
+    storeTime.set(wallTime.plusSeconds(2));
+    engine.submitCommit(table.createAppend("writer", 3, List.of()).build()).join();
+    assertThat(readVersionAt(engine, wallTime)).isEqualTo(4);
+
     // A copy of the table has later modification times in all objects.
     storeTime.set(createdTime.plusSeconds(86_400));
-    for (long sequence = 1; sequence <= 2; sequence++) {
+    for (long sequence = 1; sequence <= 4; sequence++) {
       String key = LogFile.getKey(sequence);
       engine
           .getStore()
           .putObject(key, engine.getStore().getObject(key).join().orElseThrow().bytes())
           .join();
     }
-    assertThat(readVersionAt(engine, createdTime.plusSeconds(9000))).isEqualTo(2);
+    assertThat(readVersionAt(engine, createdTime.plusSeconds(9000))).isEqualTo(4);
   }
 
   private static long readVersionAt(TableEngine engine, Instant time) {
