@@ -492,6 +492,28 @@ class SecurityTest extends ServerFixture {
         .hasMessageNotContaining("pasted_secret");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"[ADMIN,\n]", "[ADMIN,\n// JOB\n]", "[ADMIN /* ,JOB */]", "[ADMIN, READER,]"})
+  void revokesWhatAFileThatStaysMalformedHasLost(String content) throws IOException {
+    String admin = formatGrant("admin", "*", "admin").strip();
+    String job = formatGrant("job", "*", "write").strip();
+    Path file = Files.writeString(directory.resolve("other.json"), "[" + admin + "," + job + "]");
+    TokenFile tokens = new TokenFile(file);
+    Files.writeString(
+        file,
+        content
+            .replace("ADMIN", admin)
+            .replace("JOB", job)
+            .replace("READER", formatGrant("job", "*", "read")));
+
+    tokens.reloadPolicy();
+    tokens.reloadPolicy();
+
+    assertThat(tokens.getPolicy().authenticateToken("job-secret")).isEmpty();
+    assertThat(tokens.getPolicy().authenticateToken("admin-secret")).isPresent();
+  }
+
   @Test
   void requiresTlsAndTokensBeyondLoopback() {
     assertThatThrownBy(configureServer().setBindAddress("0.0.0.0").setTls(tls)::build)

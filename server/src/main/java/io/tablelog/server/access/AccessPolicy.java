@@ -2,6 +2,7 @@ package io.tablelog.server.access;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -25,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +34,14 @@ import org.jspecify.annotations.Nullable;
 public final class AccessPolicy {
   /** Treats every request as {@link Caller#ANONYMOUS}. */
   public static final AccessPolicy OPEN =
-      new AccessPolicy(null, TokenPrincipals.getDefaultInstance());
+      new AccessPolicy(null, TokenPrincipals.getDefaultInstance(), List.of());
 
   private static final Pattern SHA_256 = Pattern.compile("[0-9a-f]{64}");
+
+  /** Matches a comment, or an object that contains one other object, as a grant does. */
+  private static final Pattern COMMENT_OR_GRANT =
+      Pattern.compile("(?://|#).*|(?s:/\\*.*?\\*/)|\\{[^{}]*\\{[^{}]*\\}[^{}]*\\}");
+
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -53,7 +60,11 @@ public final class AccessPolicy {
   private final @Nullable Map<String, Caller> callersByHash;
   private final TokenPrincipals tokens;
 
-  private AccessPolicy(@Nullable Map<String, Caller> callersByHash, TokenPrincipals tokens) {
+  private final List<Grant> grants;
+
+  private AccessPolicy(
+      @Nullable Map<String, Caller> callersByHash, TokenPrincipals tokens, List<Grant> grants) {
+    this.grants = List.copyOf(grants);
     this.tokens = tokens;
     this.callersByHash = callersByHash;
   }
@@ -96,7 +107,7 @@ public final class AccessPolicy {
           "The token of principal %s is listed twice",
           grant.principal());
     }
-    return new AccessPolicy(callers, nextTokens);
+    return new AccessPolicy(callers, nextTokens, grants);
   }
 
   private static String normalizeKey(String key) {
@@ -149,6 +160,27 @@ public final class AccessPolicy {
     }
   }
 
+  /**
+   * Returns this policy without the grants that the invalid file {@code text} has lost or changed.
+   */
+  AccessPolicy retainGrants(String text) {
+    Set<Grant> listed =
+        COMMENT_OR_GRANT
+            .matcher(text)
+            .results()
+            .flatMap(match -> parseGrant(match.group()).stream())
+            .collect(toSet());
+    return replaceGrants(grants.stream().filter(listed::contains).toList());
+  }
+
+  private static Optional<Grant> parseGrant(String text) {
+    try {
+      return Optional.of(MAPPER.readValue(text, Grant.class));
+    } catch (JsonProcessingException malformed) {
+      return Optional.empty();
+    }
+  }
+
   /** Returns the principals of the current and the removed tokens, by fingerprint. */
   Map<String, String> getPrincipals() {
     return tokens.getPrincipalsByFingerprintMap();
@@ -167,7 +199,8 @@ public final class AccessPolicy {
             Maps.transformValues(
                 requireNonNull(callersByHash),
                 caller -> new Caller(caller.principal(), caller.rights(), merged))),
-        merged);
+        merged,
+        grants);
   }
 
   public boolean requiresTokens() {
