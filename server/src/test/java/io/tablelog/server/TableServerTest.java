@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Context;
+import io.tablelog.client.Append;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Change;
 import io.tablelog.client.CommitConflictException;
@@ -21,6 +22,7 @@ import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.schema.Value;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.protocol.GrpcConnection;
 import io.tablelog.protocol.Wire;
@@ -53,6 +55,28 @@ class TableServerTest extends ServerFixture {
     assertThat(fetchPath(server, "/readyz").statusCode()).isEqualTo(200);
     assertThat(store.listObjects("", "").join().objects()).isEmpty();
     assertThat(fetchPath(server, "/status.json").body()).contains("\"tables\":[]");
+  }
+
+  @Test
+  void checksTheConflictsOfATransaction() throws IOException {
+    Table table = openClient(startServer(configureServer())).createTable(TABLE, DEFINITION);
+    try (Transaction transaction = table.beginTransaction()) {
+      transaction.recordRead(Predicates.alwaysTrue());
+      transaction.checkConflicts();
+
+      try (Append append = table.beginAppend()) {
+        append.addFile(
+            DataFile.builder()
+                .setPath(append.getFileAllocator().allocatePath())
+                .setByteCount(1)
+                .setRowCount(1)
+                .addPartitionValue(2, Value.ofString("a"))
+                .build());
+        append.commitWithoutBatchId();
+      }
+
+      assertThatThrownBy(transaction::checkConflicts).isInstanceOf(CommitConflictException.class);
+    }
   }
 
   @Test

@@ -205,11 +205,13 @@ public final class RequestGate {
     public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
       long startNanos = scheduler.getNanoTime();
       CompletableFuture<R> result = service.sendRequest(request, context);
-      return request.message() instanceof CommitRequest commit
+      return request instanceof TableRequest.Commit commit
           ? result.thenApply(
               response -> {
                 metrics.recordCommit(
-                    commit, (CommitResponse) response, scheduler.getNanoTime() - startNanos);
+                    commit.message(),
+                    (CommitResponse) response,
+                    scheduler.getNanoTime() - startNanos);
                 return response;
               })
           : result;
