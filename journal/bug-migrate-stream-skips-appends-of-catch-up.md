@@ -6,8 +6,8 @@
 
 **Cause.** A catch-up is one commit, and the stream took any commit that removes a file for a row change.
 
-**Fix.** A migration step that removes files and adds new rows is never skipped. The error names `ignore-changes` and the change feed. Splitting the catch-up was rejected, because readers would see versions that the source never had.
+**Fix.** A migration step that removes files and adds new rows is never skipped, in Spark and in Flink. The error names `ignore-changes` and the change feed. Splitting the catch-up was rejected, because readers would see versions that the source never had.
 
 **Cost.** Such a stream must read rewritten rows again, or the feed.
 
-**Test.** `FollowedTableStreamTest`.
+**Test.** `FollowedTableStreamTest`, and Flink's `SourceTest.neverSkipsACatchUpThatMayAppendRows`.

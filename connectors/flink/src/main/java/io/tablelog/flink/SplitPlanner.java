@@ -138,6 +138,12 @@ final class SplitPlanner {
         && delta.after().stream().allMatch(rows -> rows.excluded() == null)) {
       return delta.after();
     }
+    // A migration's catch-up combines the source's appends, compactions and row changes.
+    if (entry.kind() == HistoryEntry.Kind.IMPORT && !delta.after().isEmpty()) {
+      throw createPermanentFailure(
+          "Version %d of %s is a migration's catch-up that adds and removes files, so a source of appends cannot tell appended rows from rewritten ones. Start a new job with changelog (setChangelog)"
+              .formatted(entry.version(), settings.connection()));
+    }
     if (settings.skipsChangeCommits()) {
       return List.of();
     }

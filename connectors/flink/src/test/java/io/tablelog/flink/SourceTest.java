@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableList;
+import io.tablelog.client.MigrationStep;
+import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.testing.Examples;
@@ -141,6 +144,37 @@ class SourceTest extends KeyedTableFixture {
                 BATCH_MODE))
         .extracting(Row::toString)
         .containsExactly("+I[1, a, null]", "-U[1, a, null]", "+U[1, b, null]", "+I[2, c, null]");
+  }
+
+  @Test
+  void neverSkipsACatchUpThatMayAppendRows() {
+    TableDefinition definition = TableDefinition.parseText("id int");
+    MigrationSource source =
+        MigrationSource.newBuilder()
+            .setRoot(directory.resolve("source").toString())
+            .setPhase(MigrationSource.Phase.FOLLOWING)
+            .build();
+    DataFile.Builder file = DataFile.builder().setByteCount(1).setRowCount(1);
+    try (MigrationStep step = MigrationStep.beginCreation(catalog, "followed", definition)) {
+      step.commitFiles(source, List.of(file.setPath(source.getRoot() + "/a").build()), List.of());
+    }
+    Snapshot head = MigrationStep.findHead(catalog, "followed").orElseThrow();
+    try (MigrationStep step = MigrationStep.beginStep(catalog, head, definition)) {
+      step.commitFiles(
+          source,
+          List.of(file.setPath(source.getRoot() + "/b").build()),
+          head.scanFiles(Predicates.alwaysTrue()));
+    }
+
+    assertThatThrownBy(
+            () ->
+                readSource(
+                    createSource("followed")
+                        .setSkipChangeCommits(true)
+                        .setStartingVersion(3)
+                        .setEndingVersion(3),
+                    BATCH_MODE))
+        .hasStackTraceContaining("cannot tell appended rows from rewritten ones");
   }
 
   @Test

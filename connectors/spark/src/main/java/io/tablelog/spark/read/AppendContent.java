@@ -119,7 +119,7 @@ record AppendContent(TableVersion plannedVersion, StreamOptions options) impleme
 
   private IllegalStateException createCatchUpError(HistoryEntry entry) {
     return new IllegalStateException(
-        "Version %d of table %s is a migration's catch-up that adds and removes files, so a stream of appends cannot tell appended rows from rewritten ones. Set ignore-changes=true to read the rows of all added files, or readChangeFeed=true with a new checkpoint to read the changes"
-            .formatted(entry.version(), plannedVersion.table().getName()));
+        "Version %d of table %s is a migration's catch-up (%s) that adds and removes files, so a stream of appends cannot tell appended rows from rewritten ones. Set ignore-changes=true to read the rows of all added files, or readChangeFeed=true with a new checkpoint to read the changes"
+            .formatted(entry.version(), plannedVersion.table().getName(), entry.operation()));
   }
 }

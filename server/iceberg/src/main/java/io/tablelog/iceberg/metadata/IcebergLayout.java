@@ -20,6 +20,7 @@ import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
 import io.tablelog.storage.ObjectStore;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.HashMap;
@@ -327,11 +328,17 @@ public final class IcebergLayout {
         upperBounds);
   }
 
-  /** Omits a floating-point zero, whose sign is unknown. Spark answers min and max from bounds. */
+  /**
+   * Omits a floating-point zero, whose sign is unknown, because Spark answers min and max from
+   * bounds. Omits a negative decimal, which Polars 1.44 decodes without its sign.
+   */
   private void putBound(Map<Integer, ByteBuffer> bounds, Field field, Value value) {
     Object bound = convertValue(field.type(), value);
     if ((bound instanceof Float || bound instanceof Double)
         && ((Number) bound).doubleValue() == 0) {
+      return;
+    }
+    if (bound instanceof BigDecimal decimal && decimal.signum() < 0) {
       return;
     }
     bounds.put(field.id(), Conversions.toByteBuffer(schema.findType(field.id()), bound));

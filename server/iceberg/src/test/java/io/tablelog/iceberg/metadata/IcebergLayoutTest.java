@@ -12,6 +12,7 @@ import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.schema.Value;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.testing.KnownBugs;
+import java.math.BigDecimal;
 import java.time.InstantSource;
 import java.util.List;
 import org.apache.iceberg.Metrics;
@@ -126,6 +127,30 @@ final class IcebergLayoutTest {
     assertThat(zero.lowerBounds()).isEmpty();
     assertThat(zero.upperBounds()).isEmpty();
     assertThat(layout.convertStatistics(createFile(0, 1)).lowerBounds()).containsOnlyKeys(2);
+  }
+
+  @Test
+  void exportsNoNegativeDecimalBoundBecausePolarsDropsItsSign() {
+    TableDefinition definition = TableDefinition.parseText("amount decimal(12,2)");
+    var type = definition.getSchema().getField(1).type();
+    DataFile file =
+        DataFile.builder()
+            .setPath("data/1/1/a.parquet")
+            .setByteCount(1)
+            .setRowCount(2)
+            .addStatistics(
+                new ColumnStatistics(
+                    1,
+                    0,
+                    0,
+                    Value.of(type, new BigDecimal("-19.99")),
+                    Value.of(type, new BigDecimal("0.00"))))
+            .build();
+
+    Metrics metrics = createLayout(definition).convertStatistics(file);
+
+    assertThat(metrics.lowerBounds()).isEmpty();
+    assertThat(metrics.upperBounds()).containsOnlyKeys(1);
   }
 
   @Test
