@@ -1,4 +1,5 @@
 # Prometheus alert rules for table servers that the job `tablelog` scrapes.
+# A labelled counter appears at its first event, which rate() misses and `unless ... offset` finds.
 groups:
   - name: tablelog
     rules:
@@ -18,7 +19,10 @@ groups:
             On one server, read its /readyz, and check its network and permissions. On all servers,
             wait: writers retry, and no lease expires meanwhile.
       - alert: TablelogInternalErrors
-        expr: rate(tablelog_request_failures_total{code="internal"}[5m]) > 0
+        expr: >-
+          rate(tablelog_request_failures_total{code="internal"}[5m]) > 0 or
+          (tablelog_request_failures_total{code="internal"} > 0 unless
+          tablelog_request_failures_total{code="internal"} offset 5m)
         labels: {severity: critical}
         annotations:
           description: >-
@@ -67,7 +71,8 @@ groups:
             Read the server's log. Give the sequencer more heap or its own machine.
       - alert: TablelogConflicts
         expr: >-
-          increase(tablelog_commits_total{outcome="conflict"}[1h]) > 100 + 3 *
+          increase(tablelog_commits_total{outcome="conflict"}[1h]) > 100 unless
+          increase(tablelog_commits_total{outcome="conflict"}[1h]) <= 100 + 3 *
           increase(tablelog_commits_total{outcome="conflict"}[1h] offset 1d)
         for: 30m
         labels: {severity: info}
@@ -76,14 +81,20 @@ groups:
             The status page names the versions and files. Narrow the job's predicate, or let it
             reserve.
       - alert: TablelogLongHolds
-        expr: rate(tablelog_hold_duration_seconds_count{outcome="expired"}[1h]) > 0
+        expr: >-
+          rate(tablelog_hold_duration_seconds_count{outcome="expired"}[1h]) > 0 or
+          (tablelog_hold_duration_seconds_count{outcome="expired"} > 0 unless
+          tablelog_hold_duration_seconds_count{outcome="expired"} offset 1h)
         labels: {severity: info}
         annotations:
           description: >-
             A statement's last round outlasted its hold. The log line "A hold ended" names the
             table. Give that statement's driver more cores.
       - alert: TablelogExpiredWriters
-        expr: rate(tablelog_commits_total{outcome="lease_closed"}[1h]) > 0
+        expr: >-
+          rate(tablelog_commits_total{outcome="lease_closed"}[1h]) > 0 or
+          (tablelog_commits_total{outcome="lease_closed"} > 0 unless
+          tablelog_commits_total{outcome="lease_closed"} offset 1h)
         labels: {severity: info}
         annotations:
           description: >-

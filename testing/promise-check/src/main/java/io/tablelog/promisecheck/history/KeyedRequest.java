@@ -17,14 +17,14 @@ public sealed interface KeyedRequest extends Request {
    * @param isLarge whether an unchecked column makes it too large to be sent in the request
    */
   record Upsert(Batch batch, boolean namesPredecessor, boolean isLarge, List<KeyChange> changes)
-      implements KeyedRequest, Write {}
+      implements KeyedRequest, Request.Write {}
 
   /** An append, which a sequencer may combine with others. */
-  record AppendKeyedRows(Batch batch, List<KeyedRow> rows) implements KeyedRequest, Write {}
+  record AppendKeyedRows(Batch batch, List<KeyedRow> rows) implements KeyedRequest, Request.Write {}
 
   /** Deletes the rows whose id is in the inclusive range, or adds 1 to their values. */
   record ChangeRange(Batch batch, boolean isDelete, long minId, long maxId)
-      implements KeyedRequest, Write {
+      implements KeyedRequest, Request.Write {
     @Override
     public String getLabel() {
       return isDelete ? "Delete" : "Update";
@@ -32,7 +32,7 @@ public sealed interface KeyedRequest extends Request {
   }
 
   /** Reverts all batches of {@code version}. */
-  record Revert(long version) implements KeyedRequest, Write {
+  record Revert(long version) implements KeyedRequest, Request.Write {
     /** Returns the batch that the history of the table shows for this revert. */
     @Override
     public Batch batch() {
