@@ -98,10 +98,11 @@ final class BatchSequence {
 
   /**
    * Every attempt of a run writes the rest of the input to other files. Equal rows are one batch.
+   * The number of changes that lead to them may differ.
    */
   private String computeFinalSourceId(FileList batchFiles) {
     return state.runId().formatFinalSourcePrefix()
-        + batchFiles.stream().mapToLong(DataFile::getLiveRowCount).sum()
+        + (settings.upserts() ? 0 : batchFiles.stream().mapToLong(DataFile::getLiveRowCount).sum())
         + "-"
         + Long.toHexString(rowDigest);
   }

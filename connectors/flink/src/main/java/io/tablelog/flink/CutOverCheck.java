@@ -9,10 +9,12 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.configuration.ConfigOptions;
 import org.apache.flink.configuration.ReadableConfig;
@@ -30,9 +32,11 @@ record CutOverCheck(@Nullable String savepointPath, long verifiedCheckpointId)
   private static final ConfigOption<Long> VERIFIED_CHECKPOINT_ID =
       ConfigOptions.key("tablelog.verified-checkpoint-id").longType().defaultValue(-1L);
 
-  /** Captures the job id of Iceberg's sink, or the application id of Delta's. */
+  /**
+   * Captures the job id and the operator id of Iceberg's sink, or the application id of Delta's.
+   */
   private static final Pattern FORMER_WRITER_ID =
-      Pattern.compile("(?:iceberg-flink-)?([-\\p{XDigit}]{32,36})(?:/.*)?");
+      Pattern.compile("(?:iceberg-flink-)?([-\\p{XDigit}]{32,36})(?:/(.*))?");
 
   static CutOverCheck of(ReadableConfig configuration) {
     return new CutOverCheck(
@@ -57,6 +61,7 @@ record CutOverCheck(@Nullable String savepointPath, long verifiedCheckpointId)
                 location.getExternalPointer())
             .getCheckpointId();
     Map<String, Long> positions = findJobPositions(head, savepointPath, metadata);
+    addLaterRuns(positions, head, checkpointId);
     if (checkpointId != verifiedCheckpointId
         && !Set.copyOf(positions.values()).equals(Set.of(checkpointId))) {
       throw JobFailures.createPermanentFailure(
@@ -70,6 +75,28 @@ record CutOverCheck(@Nullable String savepointPath, long verifiedCheckpointId)
                   VERIFIED_CHECKPOINT_ID.key(),
                   checkpointId));
     }
+  }
+
+  /**
+   * A run that resumed from a savepoint has another job id, but keeps the operator id and continues
+   * the checkpoint ids.
+   */
+  private static void addLaterRuns(Map<String, Long> positions, Snapshot head, long checkpointId) {
+    Set<String> operatorIds =
+        positions.keySet().stream()
+            .flatMap(writerId -> findOperatorId(writerId).stream())
+            .collect(Collectors.toSet());
+    for (var position : MigrationStep.readStreamPositions(head)) {
+      if (position.getBatchNumber() > checkpointId
+          && findOperatorId(position.getWriterId()).filter(operatorIds::contains).isPresent()) {
+        positions.put(position.getWriterId(), position.getBatchNumber());
+      }
+    }
+  }
+
+  private static Optional<String> findOperatorId(String writerId) {
+    Matcher matcher = FORMER_WRITER_ID.matcher(writerId);
+    return Optional.ofNullable(matcher.matches() ? matcher.group(2) : null);
   }
 
   /**

@@ -8,6 +8,7 @@ import io.tablelog.parquet.batch.RowBatch;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.flink.types.RowKind;
 import org.jspecify.annotations.Nullable;
 
 /** The sum of the rows' hashes, which depends neither on their order nor on their files. */
@@ -22,6 +23,29 @@ final class RowDigest {
     int[] columnIndexes = IntStream.range(0, rows.getFields().size()).toArray();
     for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
       digest += hashColumns(rows, rowIndex, columnIndexes);
+    }
+    return digest;
+  }
+
+  /**
+   * Returns the digest of a {@link ChangeRouter}'s batch. A retraction cancels the row that it
+   * retracts, so the intermediate results of a query, which depend on timing, leave no trace.
+   */
+  static long computeChangeDigest(RowBatch changes) {
+    int kindIndex = changes.getFields().size() - 2;
+    int[] columnIndexes =
+        IntStream.range(0, changes.getFields().size())
+            .filter(index -> index != kindIndex)
+            .toArray();
+    LongVector kinds = (LongVector) changes.getColumn(kindIndex);
+    long digest = 0;
+    for (int rowIndex = 0; rowIndex < changes.getRowCount(); rowIndex++) {
+      long hash = hashColumns(changes, rowIndex, columnIndexes);
+      digest +=
+          switch (RowKind.fromByteValue((byte) kinds.getLong(rowIndex))) {
+            case INSERT, UPDATE_AFTER -> hash;
+            case DELETE, UPDATE_BEFORE -> -hash;
+          };
     }
     return digest;
   }

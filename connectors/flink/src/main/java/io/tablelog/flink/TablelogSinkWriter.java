@@ -22,6 +22,7 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult>
   private final BatchWriter.Factory factory;
   private final SinkWriterMetricGroup metrics;
   private final WriterLease lease;
+  private final boolean upserts;
   private @Nullable BatchWriter files;
   private @Nullable LeaseRenewal renewal;
   private boolean isEndOfInput;
@@ -37,6 +38,7 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult>
     this.client = client;
     this.factory = factory;
     this.metrics = metrics;
+    this.upserts = settings.upserts();
     this.lease = new WriterLease(client.table(), settings.leaseTimeout());
   }
 
@@ -64,7 +66,7 @@ final class TablelogSinkWriter implements CommittingSinkWriter<Row, WriteResult>
 
   private void updateRowDigest(RowBatch rows) {
     if (computesRowDigest) {
-      rowDigest += RowDigest.computeDigest(rows);
+      rowDigest += upserts ? RowDigest.computeChangeDigest(rows) : RowDigest.computeDigest(rows);
     }
   }
 

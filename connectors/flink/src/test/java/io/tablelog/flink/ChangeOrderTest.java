@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.testing.KnownBugs;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
@@ -26,6 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Jobs whose exchanges or sequence column could apply a changelog in another order. */
 @Tag("slow")
 class ChangeOrderTest extends KeyedTableFixture {
+  private static final AtomicBoolean HAS_PASSED_LAST_CHANGE = new AtomicBoolean();
   private static final TypeInformation<Row> ROW_TYPE =
       Types.ROW_NAMED(new String[] {"id", "tag"}, Types.LONG, Types.STRING);
 
@@ -171,6 +174,37 @@ class ChangeOrderTest extends KeyedTableFixture {
             session.explainSql(
                 "INSERT INTO t SELECT a.id, a.tag, b.city FROM u a JOIN u b ON a.tag = b.tag"))
         .contains("upsertMaterialize=[true]");
+  }
+
+  @Test
+  void appliesTheLastChangeAfterARebalanceAndAShuffleByKey() throws Exception {
+    HAS_PASSED_LAST_CHANGE.set(false);
+    StreamExecutionEnvironment environment = createEnvironment(Map.of());
+    environment
+        .fromData(List.of(Row.of(0L, "first"), Row.of(0L, "last")), ROW_TYPE)
+        .setParallelism(1)
+        .filter(ChangeOrderTest::delayFirstChange)
+        .keyBy(row -> row.<Long>getFieldAs(0), Types.LONG)
+        .filter(ChangeOrderTest::recordLastChange)
+        .sinkTo(createSink().setUpsert(true).build())
+        .uid("sink");
+
+    environment.execute();
+
+    assertThat(readRows(table)).hasSize(1);
+    KnownBugs.expectFailure(
+        "flink-rebalanced-changelog",
+        () -> assertThat(readRows(table)).containsExactly("[0, last, null]"));
+  }
+
+  private static boolean delayFirstChange(Row row) throws Exception {
+    waitUntil(() -> "last".equals(row.getField(1)) || HAS_PASSED_LAST_CHANGE.get());
+    return true;
+  }
+
+  private static boolean recordLastChange(Row row) {
+    HAS_PASSED_LAST_CHANGE.compareAndSet(false, "last".equals(row.getField(1)));
+    return true;
   }
 
   private void upsertRebalancedRows(LongFunction<Row> createRow) throws Exception {

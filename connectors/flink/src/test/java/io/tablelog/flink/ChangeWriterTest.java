@@ -7,19 +7,28 @@ import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.TableDefinition;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.flink.metrics.groups.UnregisteredMetricsGroup;
+import org.apache.flink.types.Row;
 import org.apache.flink.types.RowKind;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The changes of one key within a checkpoint, in a table with a sequence column. */
 class ChangeWriterTest {
+  private static final TableDefinition DEFINITION =
+      TableDefinition.parseText("id bigint, seen bigint, note string")
+          .withPrimaryKey(List.of("id"), "seen");
+
   @TempDir Path directory;
 
   /** Each change has its subtask, its kind and its sequence value. The stored value is 20. */
@@ -41,10 +50,7 @@ class ChangeWriterTest {
           """)
   void resolvesRetractions(boolean defersDeletes, String changes, String expectedRows) {
     try (Catalog catalog = Catalog.openWarehouse(directory.toString())) {
-      TableDefinition definition =
-          TableDefinition.parseText("id bigint, seen bigint, note string")
-              .withPrimaryKey(List.of("id"), "seen");
-      Table table = catalog.createTable("t", definition);
+      Table table = catalog.createTable("t", DEFINITION);
       KeyedTableFixture.upsertRow(table, Map.of("id", 1, "seen", 20, "note", "kept"));
       ChangeWriter writer =
           new ChangeWriter(
@@ -71,6 +77,54 @@ class ChangeWriterTest {
           .commitChunks(writer.finishFiles(), BatchId.of("w", 0));
 
       assertThat(KeyedTableFixture.readRows(table)).hasToString(expectedRows);
+    }
+  }
+
+  /** Without checkpoints, the source id tells whether a failover has produced the same result. */
+  @Test
+  void givesEqualResultsOneSourceIdWhateverTheirIntermediateChanges() throws IOException {
+    try (Catalog catalog = Catalog.openWarehouse(directory.toString())) {
+      catalog.createTable("t", DEFINITION);
+    }
+
+    assertThat(computeFinalSourceId("+I1 -U1 +U3"))
+        .isEqualTo(computeFinalSourceId("+I2 -U2 +U3"))
+        .isEqualTo(computeFinalSourceId("+I3"))
+        .isNotEqualTo(computeFinalSourceId("+I1 -U1 +U4"))
+        .isNotEqualTo(computeFinalSourceId("-D3"));
+  }
+
+  private String computeFinalSourceId(String changes) throws IOException {
+    SinkSettings settings =
+        TablelogSink.builder(directory.toString(), "t").setUpsert(true).loadSettings();
+    try (TablelogSinkWriter writer =
+        new TablelogSinkWriter(
+            TableClient.openTable(settings, "test"),
+            settings,
+            (store, allocatePath, rowListener) ->
+                new ChangeWriter(
+                    settings.definition(),
+                    new ChangeWriter.Mode(
+                        /* defersDeletes= */ false, /* checksKeyOrigins= */ false),
+                    store,
+                    allocatePath,
+                    rowListener),
+            UnregisteredMetricsGroup.createSinkWriterMetricGroup())) {
+      writer.enableRowDigest();
+      List<Row> records = new ArrayList<>();
+      ChangeRouter router = new ChangeRouter(settings.definition(), records::add);
+      for (String change : Splitter.on(' ').split(changes)) {
+        sendChange(router, change.substring(0, 2), Long.parseLong(change.substring(2)));
+      }
+      for (Row record : records) {
+        writer.write(record, null);
+      }
+      BatchSequence batches =
+          new BatchSequence(
+              settings,
+              new SinkState(settings.tableId(), RunId.UNKNOWN, BatchId.of("w", 0), List.of()));
+      batches.addResult(FlinkFixture.finishBatch(writer));
+      return batches.finishBatch(/* isEndOfInput= */ true).get(0).id().sourceId();
     }
   }
 

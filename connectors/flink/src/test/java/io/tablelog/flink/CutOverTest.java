@@ -13,16 +13,21 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.apache.flink.runtime.checkpoint.Checkpoints;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A job that had another sink resumes with this one, on an adopted table. */
 @Tag("slow")
 class CutOverTest extends FlinkFixture {
+  private static final String OTHER_JOB_ID = "0123456789abcdef".repeat(2);
+
   private SequenceJob formerJob;
 
   @BeforeEach
@@ -39,7 +44,7 @@ class CutOverTest extends FlinkFixture {
     String committed = takeSavepointAt(20);
     String later = takeSavepointAt(30);
     formerJob.cancelJob();
-    adoptSource(formerJob.getJobId(), readCheckpointId(committed));
+    adoptSource(Map.of(formerJob.getJobId() + "/operator", readCheckpointId(committed)));
 
     for (String savepoint : List.of(earlier, later)) {
       assertThatThrownBy(() -> finishJob(savepoint, Map.of()))
@@ -56,12 +61,35 @@ class CutOverTest extends FlinkFixture {
     String savepoint = takeSavepointAt(10);
     formerJob.cancelJob();
     long checkpointId = readCheckpointId(savepoint);
-    adoptSource("0123456789abcdef".repeat(2), checkpointId);
+    adoptSource(Map.of(OTHER_JOB_ID + "/operator", checkpointId));
 
     assertThatThrownBy(() -> finishJob(savepoint, Map.of()))
         .hasStackTraceContaining("tablelog.verified-checkpoint-id=" + checkpointId);
     finishJob(savepoint, Map.of("tablelog.verified-checkpoint-id", "" + checkpointId));
     assertIdsFrom(10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"operator, 5, true", "operator, -1, false", "unrelated, 5, false"})
+  void refusesASavepointThatALaterRunHasContinued(
+      String operatorId, long checkpointOffset, boolean isRefused) throws Exception {
+    String savepoint = takeSavepointAt(10);
+    formerJob.cancelJob();
+    long checkpointId = readCheckpointId(savepoint);
+    adoptSource(
+        Map.of(
+            formerJob.getJobId() + "/operator",
+            checkpointId,
+            OTHER_JOB_ID + "/" + operatorId,
+            checkpointId + checkpointOffset));
+
+    if (isRefused) {
+      assertThatThrownBy(() -> finishJob(savepoint, Map.of()))
+          .hasStackTraceContaining(OTHER_JOB_ID);
+    } else {
+      finishJob(savepoint, Map.of());
+      assertIdsFrom(10);
+    }
   }
 
   private String takeSavepointAt(long nextId) throws Exception {
@@ -78,19 +106,22 @@ class CutOverTest extends FlinkFixture {
     }
   }
 
-  private void adoptSource(String jobId, long checkpointId) {
-    MigrationSource source =
+  /** The keys of {@code checkpointIds} are a job id and an operator id. */
+  private void adoptSource(Map<String, Long> checkpointIds) {
+    MigrationSource.Builder source =
         MigrationSource.newBuilder()
             .setRoot(directory.resolve("source").toString())
-            .setPhase(MigrationSource.Phase.ADOPTED)
-            .addStreamPositions(
-                StreamPosition.newBuilder()
-                    .setWriterId("iceberg-flink-" + jobId + "/operator")
-                    .setBatchNumber(checkpointId))
-            .build();
+            .setPhase(MigrationSource.Phase.ADOPTED);
+    new TreeMap<>(checkpointIds)
+        .forEach(
+            (writer, checkpointId) ->
+                source.addStreamPositions(
+                    StreamPosition.newBuilder()
+                        .setWriterId("iceberg-flink-" + writer)
+                        .setBatchNumber(checkpointId)));
     try (MigrationStep step =
         MigrationStep.beginCreation(catalog, "t", SequenceJobFixture.DEFINITION)) {
-      step.commitFiles(source, List.of(), List.of());
+      step.commitFiles(source.build(), List.of(), List.of());
     }
   }
 

@@ -25,6 +25,7 @@ import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.core.io.InputStatus;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.table.api.TableResult;
 import org.apache.flink.types.Row;
 
 /**
@@ -93,6 +94,11 @@ final class SequenceJob {
   /** Starts a job that has a source of its own. */
   static SequenceJob submitJob(StreamExecutionEnvironment environment) throws Exception {
     return new SequenceJob(environment.executeAsync(), new Progress());
+  }
+
+  /** Returns the job of a SQL statement. */
+  static SequenceJob watchJob(TableResult statement) {
+    return new SequenceJob(statement.getJobClient().orElseThrow(), new Progress());
   }
 
   static SequenceJob resumeJob(

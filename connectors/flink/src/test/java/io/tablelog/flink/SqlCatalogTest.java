@@ -147,6 +147,23 @@ class SqlCatalogTest extends FlinkFixture {
   }
 
   @Test
+  void resumesAStreamThatCreatedItsTableWithIfNotExists() throws Exception {
+    String statement = "CREATE TABLE IF NOT EXISTS t AS SELECT id FROM input";
+    runSql("CREATE TABLE input AS SELECT 0 AS id");
+    tables.getConfig().set("execution.checkpointing.interval", "50ms");
+    SequenceJob first = SequenceJob.watchJob(tables.executeSql(statement));
+    first.waitUntil(() -> catalog.loadTable("t").getSnapshot().getRowCount() == 1);
+    String savepoint = first.stopJob(directory, /* drains= */ false);
+    runSql("INSERT INTO input VALUES (1)");
+
+    tables.getConfig().set("execution.state-recovery.path", savepoint);
+    SequenceJob.watchJob(tables.executeSql(statement))
+        .waitUntil(() -> catalog.loadTable("t").getSnapshot().getRowCount() >= 2);
+
+    assertIdsBelow(2);
+  }
+
+  @Test
   void refusesAnUnqualifiedDeclarationInAnotherNamespace() throws Exception {
     String declaration =
         "CREATE TEMPORARY TABLE %s (id INT) WITH ('connector' = 'tablelog', 'warehouse' = '%s' %s)";
