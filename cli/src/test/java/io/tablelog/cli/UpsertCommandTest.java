@@ -142,6 +142,19 @@ class UpsertCommandTest {
   }
 
   @Test
+  void acceptsQuotedNamesInAKey() {
+    runner.runText(
+        "create",
+        "t",
+        "--schema=\"city, state\" string, \"zip code\" int, seen int",
+        "--primary-key=\"city, state\", zip code",
+        "--sequence-column=\"seen\"");
+
+    assertThat(runner.runJson("describe", "t").path("primary_key").toString())
+        .isEqualTo("[\"city, state\",\"zip code\"]");
+  }
+
+  @Test
   void purgeErasesDeletedKeyButStillStopsLateUpsert() throws IOException {
     runner.runText(
         "create",

@@ -2,6 +2,7 @@ package io.tablelog.cli.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tablelog.core.schema.PartitionSpec;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,6 @@ final class KeyOptions {
   @Option(
       names = "--primary-key",
       order = 20,
-      split = ",",
       paramLabel = "COLUMN",
       description = "The columns by which upsert addresses rows.")
   private List<String> columns = new ArrayList<>();
@@ -26,12 +26,16 @@ final class KeyOptions {
 
   /** Returns the key's columns, which are none if no key is declared. */
   List<String> getColumns() {
+    checkArgument(columns.stream().noneMatch(String::isBlank), "--primary-key needs a column");
     checkArgument(
         sequenceColumn == null || !columns.isEmpty(), "--sequence-column requires --primary-key");
-    return columns.stream().map(String::strip).toList();
+    return columns.stream()
+        .flatMap(list -> PartitionSpec.splitTerms(list).stream())
+        .map(QuotedNames::unquoteName)
+        .toList();
   }
 
   @Nullable String getSequenceColumn() {
-    return sequenceColumn;
+    return sequenceColumn == null ? null : QuotedNames.unquoteName(sequenceColumn);
   }
 }

@@ -8,8 +8,11 @@ import io.tablelog.core.format.LeaseHolder;
 import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.runtime.Futures;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,6 +24,8 @@ public final class LeaseManager {
   private final String owner;
   private final LeaseHolder holder;
   private final Set<HeldLease> heldLeases = new LinkedHashSet<>();
+  private final Map<Long, CompletableFuture<HeldLease>> openingsByNumber = new LinkedHashMap<>();
+  private long openingCount;
   private boolean closed;
 
   /** {@code owner} labels the leases for operators, and {@code holder} identifies the client. */
@@ -42,8 +47,12 @@ public final class LeaseManager {
   CompletableFuture<HeldLease> openLease(
       LeaseTarget target, HeldLease.Kind kind, Duration timeout, String label) {
     checkArgument(timeout.toMillis() > 0, "The lease timeout %s must be at least 1 ms", timeout);
+    CompletableFuture<HeldLease> opening = new CompletableFuture<>();
+    long openingNumber;
     synchronized (this) {
       checkState(!closed, "The client is closed");
+      openingNumber = openingCount++;
+      openingsByNumber.put(openingNumber, opening);
     }
     OpenLease.Builder open =
         OpenLease.newBuilder()
@@ -57,20 +66,36 @@ public final class LeaseManager {
       open.setIncarnation(target.incarnation());
     }
     long sentNanos = target.scheduler().getNanoTime();
-    return target
-        .openLease(open.build(), describeHolder(kind, target.scheduler().nextRandomLong()))
-        .thenApply(
-            accepted -> registerLease(new HeldLease(target, kind, timeout, accepted, sentNanos)));
+    LeaseHolder description = describeHolder(kind, target.scheduler().nextRandomLong());
+    CompletableFuture<HeldLease> result =
+        Futures.callOperation(() -> target.openLease(open.build(), description))
+            .thenApply(
+                accepted ->
+                    registerLease(new HeldLease(target, kind, timeout, accepted, sentNanos)));
+    Futures.observeOutcome(
+        result.whenComplete((lease, failure) -> removeOpening(openingNumber)),
+        opening::complete,
+        opening::completeExceptionally);
+    return result;
   }
 
-  /** Releases all leases except durable ones, whose renewal stops. The future never fails. */
+  /**
+   * Releases all leases except durable ones, whose renewal stops, also those that are still
+   * opening. The future never fails.
+   */
   public CompletableFuture<Void> close() {
-    List<HeldLease> remaining;
+    List<CompletableFuture<HeldLease>> remaining = new ArrayList<>();
     synchronized (this) {
       closed = true;
-      remaining = List.copyOf(heldLeases);
+      heldLeases.forEach(lease -> remaining.add(CompletableFuture.completedFuture(lease)));
+      remaining.addAll(openingsByNumber.values());
     }
-    return Futures.collectResults(remaining.stream().map(HeldLease::endLease).toList())
+    return Futures.collectResults(
+            remaining.stream()
+                .map(
+                    lease ->
+                        lease.thenCompose(HeldLease::endLease).exceptionally(neverOpened -> null))
+                .toList())
         .thenAccept(unused -> {});
   }
 
@@ -98,6 +123,10 @@ public final class LeaseManager {
     }
     lease.scheduleCheck();
     return lease;
+  }
+
+  private synchronized void removeOpening(long openingNumber) {
+    openingsByNumber.remove(openingNumber);
   }
 
   private synchronized void unregisterLease(HeldLease lease) {

@@ -58,6 +58,17 @@ class RotatingLeaseTest {
   }
 
   @Test
+  void waitsForALeaseThatIsStillOpeningWhenItsManagerCloses() {
+    var opening = manager.openLease(target, HeldLease.Kind.TRANSACTION, TIMEOUT);
+
+    boolean hasOpenedBeforeClosure =
+        awaitResult(manager.close().thenApply(unused -> opening.isDone()));
+
+    assertThat(hasOpenedBeforeClosure).isTrue();
+    assertThat(getOpenLeases()).isEmpty();
+  }
+
+  @Test
   void renewsBeforeHalfOfTheTimeoutWhileInUse() {
     HeldLease lease = awaitResult(rotating.acquireLease());
     for (int second = 0; second < 200; second++) {

@@ -15,6 +15,7 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.runtime.CallerRunsExecutor;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.parquet.store.DamagedObjectException;
@@ -65,7 +66,7 @@ public final class Sequencer implements AutoCloseable {
   /** A commit in progress must end also while the process cannot start threads. */
   private static final Executor STEPS = new CallerRunsExecutor(THREADS);
 
-  private record PreparedGroup(GroupCommit commit, long leaseId) {}
+  private record PreparedGroup(GroupCommit commit, Transaction transaction) {}
 
   private final SequencerContext context;
   private final TransactionSource transactions;
@@ -304,7 +305,7 @@ public final class Sequencer implements AutoCloseable {
         commit.completeDuplicates();
         commit.uploadAhead(redo.get());
       }
-      return new PreparedGroup(commit, transaction.getFileAllocator().getLeaseId());
+      return new PreparedGroup(commit, transaction);
     } catch (Error failure) {
       commit.close();
       throw failure;
@@ -382,8 +383,14 @@ public final class Sequencer implements AutoCloseable {
         compactMarkers(commit.commitBatches(editsListener));
       } catch (ObjectNotFoundException missing) {
         // Throws if the lease has closed, after which cleanup may delete the files that it pinned.
-        context.table().renewLease(prepared.leaseId());
+        context.table().renewLease(prepared.transaction().getFileAllocator().getLeaseId());
         throw missing;
+      } catch (IllegalArgumentException invalid) {
+        // The read version may precede an alteration, after which the next transaction starts.
+        TableDefinition current = context.table().getSnapshot().getDefinition();
+        if (current.equals(prepared.transaction().getDefinition())) {
+          throw invalid;
+        }
       }
     }
   }
@@ -425,6 +432,14 @@ public final class Sequencer implements AutoCloseable {
         CompletableFuture.runAsync(() -> compactor.compactPartitions(partitions), STEPS)
             .exceptionally(
                 failure -> {
+                  // Unlike a conflict or an outage, an unreadable file fails each later merge too.
+                  Throwable cause = Futures.unwrapFailure(failure);
+                  if (cause instanceof DamagedObjectException) {
+                    LOG.warn(
+                        "Cannot merge the markers of table {}: {}",
+                        context.table().getName(),
+                        cause.getMessage());
+                  }
                   LOG.debug(
                       "The markers of table {} are left to a later merge",
                       context.table().getName(),

@@ -391,6 +391,28 @@ final class SequencerTest {
   }
 
   @Test
+  void judgesABatchByThePartitioningOfTheHead() {
+    createTable(null, "truncate(1000, seen)");
+    for (int id = 0; id < 5; id++) {
+      commitChange(addUpsert(id, "a"));
+    }
+    KeyedTable keyed = KeyedTable.of(table);
+    ChangeBatch changes;
+    try (Catalog other = Catalog.builder().setObjectStore(store.getUnobservedStore()).build()) {
+      Table handle = other.loadTable("t");
+      handle.alterTable(SchemaChange.setPartitioning(""));
+      changes =
+          ChangeBatch.builder(handle.getDefinition())
+              .addUpsert(Map.of("id", 1, "tag", "b", "seen", Long.MIN_VALUE))
+              .build();
+    }
+
+    keyed.commitBatch(changes, createBatchId());
+
+    assertThat(readTags(1)).containsExactly("b");
+  }
+
+  @Test
   void pinsVersionsForAtMostAMinuteAfterItIsKilled() {
     createTable(null);
     CompletableFuture<Committed> paused =

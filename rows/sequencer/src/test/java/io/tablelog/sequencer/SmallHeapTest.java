@@ -31,7 +31,11 @@ final class SmallHeapTest {
           .withPrimaryKey(List.of("id"));
 
   @ParameterizedTest(name = "{0}")
-  @CsvSource({"narrow rows, 8, 200000, 1, 0", "repeated keys, 1, 10, 400000, 0", "wide old rows, 8, 600, 1, 30000"})
+  @CsvSource({
+    "narrow rows, 8, 200000, 1, 0",
+    "repeated keys, 1, 10, 400000, 0",
+    "wide old rows, 8, 600, 1, 30000"
+  })
   void commitsWithinTheHeap(
       String description,
       int tableCount,

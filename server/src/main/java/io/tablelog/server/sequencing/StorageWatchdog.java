@@ -7,7 +7,7 @@ import io.tablelog.server.request.Readiness;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Tells a sequencer that cannot reach its store from one that is only busy. Pings cannot, because
@@ -58,13 +58,16 @@ final class StorageWatchdog implements AutoCloseable {
 
   /** A refusal is an answer too. It fails each batch at once, which moves its client. */
   private void sendProbe() {
+    // The timeout comes first, so that the probes go on after any Error.
+    CompletableFuture<Boolean> isAnswered = new CompletableFuture<>();
+    scheduler.scheduleTask(OUTAGE_TIMEOUT, () -> isAnswered.complete(false));
+    var unused = isAnswered.thenAccept(this::finishProbe);
     Futures.observeOutcome(
-        Futures.callOperation(() -> store.getObject(Readiness.PROBE_KEY))
-            .copy()
-            .orTimeout(OUTAGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS),
-        object -> finishProbe(true),
+        Futures.callOperation(() -> store.getObject(Readiness.PROBE_KEY)),
+        object -> isAnswered.complete(true),
         failure ->
-            finishProbe(failure instanceof StorageException refusal && !refusal.isRetryable()));
+            isAnswered.complete(
+                failure instanceof StorageException refusal && !refusal.isRetryable()));
   }
 
   private synchronized void finishProbe(boolean isAnswered) {
