@@ -1,48 +1,10 @@
 package io.tablelog.kafka;
 
-import io.tablelog.core.schema.Field;
-import io.tablelog.core.schema.Value;
-import io.tablelog.sequencer.JavaValues;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What one record does to a keyed table, and what must hold for that to be right. */
 sealed interface Change {
-  /**
-   * Values by the index of the table's column.
-   *
-   * @param namedColumns the indexes that have a value, which may be null
-   */
-  @SuppressWarnings("ArrayRecordComponent")
-  record Row(@Nullable Object[] values, BitSet namedColumns) {
-    static Row convertRow(List<Field> columns, Map<String, ?> row) {
-      BitSet namedColumns = new BitSet();
-      return new Row(JavaValues.convertRow(columns, row, namedColumns), namedColumns);
-    }
-
-    /** Returns this row with the columns that {@code later} names replaced. */
-    Row mergeRow(Row later) {
-      Row merged = new Row(Arrays.copyOf(values, values.length), (BitSet) namedColumns.clone());
-      later.namedColumns.stream().forEach(index -> merged.values[index] = later.values[index]);
-      merged.namedColumns.or(later.namedColumns);
-      return merged;
-    }
-
-    /** Returns the values of the scalar columns {@code indexes}, in a form that has equality. */
-    List<@Nullable Value> encodeValues(List<Field> columns, BitSet indexes) {
-      List<@Nullable Value> encoded = new ArrayList<>();
-      for (int index : indexes.stream().toArray()) {
-        Object value = values[index];
-        encoded.add(value == null ? null : Value.of(columns.get(index).type(), value));
-      }
-      return encoded;
-    }
-  }
-
   /**
    * Sets the columns that {@code row} names.
    *

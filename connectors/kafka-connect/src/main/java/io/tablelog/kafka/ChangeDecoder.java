@@ -7,7 +7,6 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PartitionField;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
-import io.tablelog.kafka.Change.Row;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -7,7 +7,6 @@ import io.tablelog.client.Table;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
-import io.tablelog.kafka.Change.Row;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.sequencer.ChangeBatch;
 import io.tablelog.sequencer.ChangeBatchBuilder;
@@ -174,9 +173,8 @@ final class ChangeResolver {
     List<@Nullable Value> key = trackedKeys.isEmpty() ? List.of() : encodeKey(upsert.row());
     Row stored = rows.get(key);
     DeferredUpserts earlier = deferred.get(key);
-    Row current = earlier == null ? stored : earlier.row();
     if (!trackedKeys.contains(key) || isSuperseded(upsert.row(), stored)) {
-      changes.addUpsert(upsert.row().values(), upsert.row().namedColumns());
+      upsert.row().addUpsert(changes);
       return;
     }
     checkArgument(
@@ -185,17 +183,17 @@ final class ChangeResolver {
         ChangeDecoder.FULL_IDENTITY_REMEDY);
     Row row = upsert.row();
     BitSet unknownColumns = findUnknownColumns(upsert, stored, earlier);
-    if (earlier != null && isSuperseded(row, current)) {
+    if (earlier != null && isSuperseded(row, earlier.row())) {
       // A late change has no effect, and shares the outcome of the deferred upserts.
       unknownColumns = (BitSet) earlier.unknownColumns().clone();
       row = earlier.row();
     } else if (earlier != null) {
-      row = earlier.row().mergeRow(row);
+      row = earlier.row().mergeRow(columns, row);
     }
     if (unknownColumns.isEmpty()) {
-      changes.addUpsert(row.values(), row.namedColumns());
+      row.addUpsert(changes);
       deferred.remove(key);
-      rows.put(key, stored == null ? row : stored.mergeRow(row));
+      rows.put(key, stored == null ? row : stored.mergeRow(columns, row));
     } else {
       List<DecodedRecord> records = earlier == null ? new ArrayList<>() : earlier.records();
       records.add(record);

@@ -217,6 +217,21 @@ class IncompleteEventTest extends SinkFixture {
   }
 
   @Test
+  void keepsNoLargeValueWhoseUpdateWasCompacted() throws Exception {
+    createTable("debezium", COLUMNS);
+    produceChange("c", createRow(1, "old", SCORES));
+    startWorker().drainRecords();
+    produceChange("u", createRow(1, "new", SCORES));
+    produceChange("u", createRow(1, PLACEHOLDER, SCORES));
+    log.get(PARTITION).remove(1);
+
+    int errorCount = drainWithErrors().size();
+
+    KnownBugs.expectFailure(
+        "kafka-compacted-update-keeps-old-row", () -> assertThat(errorCount).isEqualTo(1));
+  }
+
+  @Test
   void refusesADeleteWhoseKeyIsOutsideTheReplicaIdentity() {
     createTable("debezium", COLUMNS);
     produceEvent("c", null, createRow(0, "system", null));

@@ -262,6 +262,25 @@ class RecordTest extends SinkFixture {
   }
 
   @Test
+  void keepsTheValueOfAnAbsentStructMember() {
+    createTable("upsert", "id bigint, name string, profile struct<city: string, email: string>");
+    produceValue(Map.of("id", 1, "profile", Map.of("city", "Oslo", "email", "ann")));
+    startWorker().drainRecords();
+    produceValue(Map.of("id", 1, "profile", Map.of("CITY", "Rome")));
+    // The placeholder makes the sink merge these two records.
+    produceValue(
+        Map.of("id", 2, "name", "__debezium_unavailable_value", "profile", Map.of("email", "bob")));
+    produceValue(Map.of("id", 2, "name", "Bob", "profile", Map.of("city", "Bern")));
+
+    startWorker().drainRecords();
+
+    assertThat(lookUpRows(1).get(0))
+        .containsEntry("profile", Map.of("city", "Rome", "email", "ann"));
+    assertThat(lookUpRows(2).get(0))
+        .containsEntry("profile", Map.of("city", "Bern", "email", "bob"));
+  }
+
+  @Test
   void routesTopicsToTheirTables() {
     createTable("append", "id bigint");
     Table orders = catalog.createTable("orders", TableDefinition.parseText("id bigint"));
