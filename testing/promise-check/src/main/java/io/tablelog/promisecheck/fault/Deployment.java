@@ -107,7 +107,6 @@ public final class Deployment implements AutoCloseable {
               "--advertised-address=" + getServerAddresses().get(index),
               "--retention=" + Workload.RETENTION.toMillis() + "ms",
               "--sequencer-java-option=-Xmx512m",
-              "--sequencer-java-option=-XX:TieredStopAtLevel=1",
               "--cleanup-interval=5s");
       arguments.add(settings.erasure() ? "--worker-java-option=-Xmx512m" : "--no-maintenance");
       startChild(servers, "server-" + index, Main.class, startName -> arguments);

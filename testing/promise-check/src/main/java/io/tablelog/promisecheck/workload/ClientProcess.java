@@ -137,7 +137,7 @@ public final class ClientProcess implements Callable<Integer> {
       }
       runPlans(
           session,
-          ThreadPlan.createKeyedPlans(writes, reads, copiers, thinkMillis, servers.isEmpty()),
+          ThreadPlan.createKeyedPlans(writes, reads, copiers, thinkMillis),
           List.of(
               random -> writes.upsertPrivateBatch(),
               writes::appendRows,
@@ -203,7 +203,7 @@ public final class ClientProcess implements Callable<Integer> {
         .setOwner(name)
         .setLeaseTimeout(Workload.LEASE_TIMEOUT)
         .setRequestTimeout(
-            scenario.hasPrimaryKey() && !servers.isEmpty()
+            scenario.hasPrimaryKey() && !directFallback
                 ? Workload.LONG_REQUEST_TIMEOUT
                 : Workload.REQUEST_TIMEOUT)
         .build();

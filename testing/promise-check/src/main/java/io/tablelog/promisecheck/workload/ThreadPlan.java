@@ -15,7 +15,6 @@ import java.util.Random;
  */
 record ThreadPlan(long thinkMillis, List<Operation> operations) {
   private static final int APPEND_THREAD_COUNT = 3;
-  private static final long OWN_SEQUENCER_THINK_MILLIS = 10_000;
 
   private ThreadPlan(long thinkMillis) {
     this(thinkMillis, new ArrayList<>());
@@ -65,31 +64,24 @@ record ThreadPlan(long thinkMillis, List<Operation> operations) {
   }
 
   static List<ThreadPlan> createKeyedPlans(
-      KeyedWrites writes,
-      KeyedReads reads,
-      List<ReplicaCopier> copiers,
-      long thinkMillis,
-      boolean hasOwnSequencer) {
-    // On few cores, a busy sequencer of a client makes those of the servers time out.
-    long upsertThinkMillis = hasOwnSequencer ? OWN_SEQUENCER_THINK_MILLIS : thinkMillis;
+      KeyedWrites writes, KeyedReads reads, List<ReplicaCopier> copiers, long thinkMillis) {
     List<ThreadPlan> plans = new ArrayList<>();
-    plans.add(new ThreadPlan(upsertThinkMillis).addOperation(1, writes::upsertSharedBatch));
-    plans.add(new ThreadPlan(upsertThinkMillis).addOperation(1, writes::upsertNextBatch));
+    plans.add(new ThreadPlan(thinkMillis).addOperation(1, writes::upsertSharedBatch));
+    plans.add(new ThreadPlan(thinkMillis).addOperation(1, writes::upsertNextBatch));
+    plans.add(new ThreadPlan(thinkMillis).addOperation(1, random -> writes.upsertPrivateBatch()));
+    plans.add(new ThreadPlan(3 * thinkMillis).addOperation(1, writes::appendRows));
     plans.add(
-        new ThreadPlan(upsertThinkMillis).addOperation(1, random -> writes.upsertPrivateBatch()));
-    plans.add(new ThreadPlan(5 * thinkMillis).addOperation(1, writes::appendRows));
-    plans.add(
-        new ThreadPlan(20 * thinkMillis)
+        new ThreadPlan(10 * thinkMillis)
             .addOperation(1, writes::updateOrDeleteRows)
             .addOperation(1, random -> writes.jobs().runCompaction(CompactionOptions.DEFAULT)));
     plans.add(
-        new ThreadPlan(5 * thinkMillis)
+        new ThreadPlan(2 * thinkMillis)
             .addOperation(3, random -> reads.queryRows(random, ReadMode.LINEARIZABLE))
             .addOperation(1, random -> reads.queryRows(random, ReadMode.TIME_TRAVEL))
             .addOperation(3, reads::lookUpKey));
-    plans.add(new ThreadPlan(10 * thinkMillis).addOperation(1, reads::readChangedRows));
+    plans.add(new ThreadPlan(5 * thinkMillis).addOperation(1, reads::readChangedRows));
     plans.add(
-        new ThreadPlan(10_000)
+        new ThreadPlan(3000)
             .addOperation(4, writes.jobs()::restoreVersion)
             .addOperation(3, random -> writes.jobs().writeCheckpoint())
             .addOperation(2, writes.jobs()::alterTable)
@@ -97,10 +89,10 @@ record ThreadPlan(long thinkMillis, List<Operation> operations) {
             .addOperation(1, random -> writes.jobs().verifyTable()));
     // The manual does not say what a revert does to delete markers.
     if (writes.scenario() == Scenario.UPSERTS) {
-      plans.add(new ThreadPlan(40 * thinkMillis).addOperation(1, writes::revertVersion));
+      plans.add(new ThreadPlan(20 * thinkMillis).addOperation(1, writes::revertVersion));
     }
     for (ReplicaCopier copier : copiers) {
-      plans.add(new ThreadPlan(5000).addOperation(1, random -> copier.copyChanges()));
+      plans.add(new ThreadPlan(1500).addOperation(1, random -> copier.copyChanges()));
     }
     return plans;
   }

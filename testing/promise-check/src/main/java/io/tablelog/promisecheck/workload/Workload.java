@@ -21,8 +21,8 @@ public final class Workload {
 
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
-  /** For upserts through servers, whose new sequencers are slow on few cores. */
-  static final Duration LONG_REQUEST_TIMEOUT = Duration.ofSeconds(12);
+  /** For the keyed clients that never commit directly, so that they outlast a failover. */
+  static final Duration LONG_REQUEST_TIMEOUT = Duration.ofSeconds(20);
 
   public static final int PARTITION_COUNT = 8;
   static final int ID_COUNT = 100;
