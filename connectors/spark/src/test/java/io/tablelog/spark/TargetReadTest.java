@@ -76,6 +76,11 @@ class TargetReadTest extends SparkFixture {
         "INSERT INTO t SELECT DISTINCT k, 0, 0 FROM (SELECT id DIV 2 k FROM s) WHERE k NOT IN (SELECT id FROM t WHERE v = 1)",
         "INSERT INTO t SELECT * FROM s WHERE id NOT IN (SELECT nullif(id, -2) FROM t)",
         "INSERT INTO t SELECT s.* FROM s LEFT JOIN t USING (id) WHERE t.v IS NULL OR t.v > s.v",
+        "INSERT INTO t SELECT s.* FROM s LEFT JOIN t ON t.id = s.id JOIN range(3) r ON r.id >= s.v WHERE t.id IS NULL AND r.id + s.ts > 5",
+        "INSERT INTO t SELECT s.* FROM s LEFT JOIN t a ON a.id = s.id LEFT JOIN t b ON b.id = s.ts WHERE a.id IS NULL AND b.v > 0",
+        "INSERT INTO t SELECT DISTINCT k, 0, 0 FROM (SELECT id DIV 2 k FROM s) LEFT JOIN t ON t.ts = k WHERE t.id IS NULL OR t.v > 0",
+        "INSERT INTO t SELECT id, ts, 0 FROM s WHERE EXISTS (SELECT 1 FROM t WHERE t.id = s.id) UNION SELECT s.id, s.ts, 0 FROM s JOIN t ON t.ts = s.id % 6 AND t.v = 2 WHERE s.v > 1 UNION SELECT id, ts, 0 FROM s WHERE id < 5",
+        "INSERT INTO t (SELECT * FROM s ANTI JOIN t USING (id) UNION SELECT * FROM s WHERE id < 9) UNION ALL SELECT * FROM s WHERE id < 3",
         "INSERT INTO t SELECT * FROM s WHERE ts > (SELECT max(ts) FROM t)",
         "INSERT INTO t SELECT * FROM s WHERE ts > (SELECT ifnull(max(ts), 0) FROM t)",
         "INSERT INTO t SELECT * FROM s WHERE timestamp_seconds(ts) > timestamp_seconds((SELECT max(ts) FROM t)) - INTERVAL 2 SECONDS",
@@ -112,6 +117,22 @@ class TargetReadTest extends SparkFixture {
     checkSerialResult(append);
     assertThat(catalog.loadTable("t").findBatch(BatchId.of("loader", 7)).orElseThrow().version())
         .isEqualTo(getVersion("t"));
+  }
+
+  @Test
+  void catchesUpBelowTheDistinctOfADataFrame() {
+    setConcurrentStatements(this::generateStatements);
+    checkSerialResult(
+        table ->
+            spark
+                .table("s")
+                .selectExpr("id DIV 2 id", "0L ts", "0L v")
+                .join(spark.table(table), "id", "left_anti")
+                .distinct()
+                .write()
+                .mode("append")
+                .saveAsTable(table));
+    assertThat(evaluationCount).hasValue(2);
   }
 
   @Test
@@ -204,6 +225,7 @@ class TargetReadTest extends SparkFixture {
         SUM_INSERT,
         SUM_MERGE,
         "INSERT INTO t SELECT s.* FROM s JOIN t a ON a.id = s.id JOIN t b ON b.id = a.v",
+        "INSERT INTO t SELECT DISTINCT s.v, 0, 0 FROM s LEFT JOIN t ON t.id = s.id WHERE t.id IS NULL",
         "MERGE INTO t USING (SELECT * FROM s WHERE ts < (SELECT max(ts) FROM t))" + UPSERT,
         "INSERT INTO t SELECT * FROM s WHERE NOT EXISTS (SELECT 1 FROM t WHERE t.id = s.id) ORDER BY id LIMIT 3"
       })

@@ -28,12 +28,15 @@ import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.expressions.Not;
+import org.apache.spark.sql.catalyst.expressions.aggregate.First;
 import org.apache.spark.sql.catalyst.plans.InnerLike;
 import org.apache.spark.sql.catalyst.plans.JoinType;
 import org.apache.spark.sql.catalyst.plans.LeftAnti$;
 import org.apache.spark.sql.catalyst.plans.LeftOuter$;
 import org.apache.spark.sql.catalyst.plans.LeftSemi$;
 import org.apache.spark.sql.catalyst.plans.RightOuter$;
+import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
+import org.apache.spark.sql.catalyst.plans.logical.Deduplicate;
 import org.apache.spark.sql.catalyst.plans.logical.Distinct;
 import org.apache.spark.sql.catalyst.plans.logical.Filter;
 import org.apache.spark.sql.catalyst.plans.logical.Generate;
@@ -46,6 +49,7 @@ import org.apache.spark.sql.catalyst.plans.logical.Sort;
 import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
 import org.apache.spark.sql.catalyst.plans.logical.View;
+import scala.Option;
 
 /**
  * Moves the filters and joins that read a statement's target out of its source, into {@link
@@ -91,35 +95,93 @@ final class ConditionalSource {
     } else if (node instanceof Join join && readsTarget(join)) {
       return removeJoin(join, 1, conjuncts)
           .or(() -> removeJoin(join, 0, conjuncts))
-          .orElseGet(() -> applyConjuncts(keepJoin(join), conjuncts));
+          .orElseGet(() -> keepJoin(join, conjuncts));
     }
     return applyConjuncts(readsTarget(node) ? rewriteOperator(node) : new Rows(node), conjuncts);
   }
 
   private Rows rewriteOperator(LogicalPlan node) {
     if (node instanceof Union) {
-      return rewriteUnion(node);
-    } else if (!(node instanceof Distinct
-        || node instanceof Sort
+      return rewriteUnion(
+          node, Seqs.stream(node.children()).map(child -> rewriteNode(child, List.of())).toList());
+    } else if (isDistinct(node) && node.children().head() instanceof Union union) {
+      return rewriteDistinctUnion(union);
+    } else if (node instanceof Distinct || node instanceof Deduplicate) {
+      AttributeSet keys =
+          node instanceof Deduplicate deduplicate ? deduplicate.references() : node.outputSet();
+      return replaceChildren(node, List.of(rewriteDistinctInput(node.children().head(), keys)));
+    } else if (node instanceof Sort
         || node instanceof RepartitionOperation
         || node instanceof ResolvedHint
-        || node instanceof Generate)) {
-      return new Rows(node);
+        || node instanceof Generate) {
+      return replaceChildren(node, List.of(rewriteNode(node.children().head(), List.of())));
     }
-    LogicalPlan child = node.children().head();
+    return new Rows(node);
+  }
+
+  /** Returns whether {@code node} keeps one of the rows that are equal in all columns. */
+  private static boolean isDistinct(LogicalPlan node) {
+    return node instanceof Distinct
+        || (node instanceof Deduplicate && node.outputSet().subsetOf(node.references()));
+  }
+
+  /** Rewrites the input of an operator that keeps one of the rows with equal {@code keys}. */
+  private Rows rewriteDistinctInput(LogicalPlan child, AttributeSet keys) {
+    int firstFactorIndex = counts.getFactorCount();
+    boolean repeatedRows = repeatsRows;
     Rows input = rewriteNode(child, List.of());
-    if (node instanceof Distinct) {
-      // Equal rows must have equal factors.
-      isInvalid |=
-          repeatsRows
-              || !child.outputSet().subsetOf(input.plan().outputSet())
-              || !input.factorColumns().values().stream()
-                  .allMatch(
-                      column ->
-                          Expressions.readsOnly(column, child)
-                              && Subqueries.mergesOnlyIdenticalValues(column.dataType()));
+    counts.limitFactors(firstFactorIndex);
+    repeatsRows = repeatedRows;
+    // Equal rows must have equal factors.
+    isInvalid |=
+        !child.outputSet().subsetOf(input.plan().outputSet())
+            || !input.factorColumns().values().stream()
+                .allMatch(
+                    column ->
+                        column.references().subsetOf(keys)
+                            && Subqueries.mergesOnlyIdenticalValues(column.dataType()));
+    return input;
+  }
+
+  /** Merges the equal rows of all branches into one, which stays if any branch keeps it. */
+  private Rows rewriteDistinctUnion(Union union) {
+    List<LogicalPlan> branches = listDistinctBranches(union);
+    List<Integer> firstFactorIndexes = new ArrayList<>();
+    List<Rows> inputs = new ArrayList<>();
+    for (LogicalPlan branch : branches) {
+      firstFactorIndexes.add(counts.getFactorCount());
+      inputs.add(counts.endBranch(rewriteDistinctInput(branch, branch.outputSet())));
     }
-    return replaceChildren(node, List.of(input));
+    counts.uniteBranches(firstFactorIndexes);
+    Rows all = rewriteUnion(new Union(Seqs.collect(branches.stream()), false, false), inputs);
+    Map<ExprId, Alias> merged = new LinkedHashMap<>();
+    var factorColumns = ImmutableMap.<Attribute, Expression>builder();
+    for (Attribute column : all.factorColumns().keySet()) {
+      Alias value =
+          Expressions.createAlias(
+              new First(column, /* ignoreNulls= */ true).toAggregateExpression());
+      merged.put(column.exprId(), value);
+      factorColumns.put(value.toAttribute(), value.toAttribute());
+    }
+    counts.renameColumns(merged);
+    return new Rows(
+        new Aggregate(
+            Seqs.collect(Seqs.stream(union.output()).map(Expression.class::cast)),
+            Seqs.collect(
+                Stream.<NamedExpression>concat(
+                    Seqs.stream(union.output()), merged.values().stream())),
+            all.plan(),
+            Option.empty()),
+        factorColumns.buildOrThrow());
+  }
+
+  /** Flattens nested unions, whose own removal of duplicates is redundant below a DISTINCT. */
+  private static List<LogicalPlan> listDistinctBranches(LogicalPlan node) {
+    return node instanceof Union || isDistinct(node)
+        ? Seqs.stream(node.children())
+            .flatMap(child -> listDistinctBranches(child).stream())
+            .toList()
+        : List.of(node);
   }
 
   private Rows rewriteProject(Project project, List<Expression> conjuncts) {
@@ -145,9 +207,8 @@ final class ConditionalSource {
         requireNonNull(byIsPushed.get(false)));
   }
 
-  private Rows rewriteUnion(LogicalPlan union) {
-    List<Rows> inputs =
-        Seqs.stream(union.children()).map(child -> rewriteNode(child, List.of())).toList();
+  /** {@code inputs} are the rewritten children. */
+  private Rows rewriteUnion(LogicalPlan union, List<Rows> inputs) {
     List<Rows> branches = new ArrayList<>();
     var factorColumns = ImmutableMap.<Attribute, Expression>builder();
     for (Rows input : inputs) {
@@ -201,7 +262,7 @@ final class ConditionalSource {
                     && TargetScan.isEvaluable(new And(condition, filter), target))
         .map(
             scan -> {
-              Rows rows = rewriteNode(other, List.of());
+              Rows rows = rewriteNode(other, requireNonNull(byReadsJoined.get(false)));
               isInvalid |=
                   !hasColumns(
                       rows.plan(),
@@ -213,8 +274,7 @@ final class ConditionalSource {
                       filter,
                       joined.outputSet(),
                       match -> counts.countMatches(rows, scan, match));
-              return applyConjuncts(
-                  counts.addFactor(rows, factor), requireNonNull(byReadsJoined.get(false)));
+              return counts.addFactor(rows, factor);
             });
   }
 
@@ -247,16 +307,22 @@ final class ConditionalSource {
             new And(new EqualTo(countMatches.apply(condition), CopyCounts.ZERO), acceptsNulls)));
   }
 
-  private Rows keepJoin(Join join) {
-    return replaceChildren(
-        join,
-        Stream.of(0, 1)
-            .map(
-                index ->
-                    isRowwise(join, index)
-                        ? rewriteNode(join.children().apply(index), List.of())
-                        : new Rows(join.children().apply(index)))
-            .toList());
+  /** A lookup below the join needs the conjuncts that read its columns. */
+  private Rows keepJoin(Join join, List<Expression> conjuncts) {
+    List<Expression> remaining = new ArrayList<>(conjuncts);
+    List<Rows> inputs = new ArrayList<>();
+    for (int index = 0; index < 2; index++) {
+      LogicalPlan child = join.children().apply(index);
+      if (isRowwise(join, index) && readsTarget(child)) {
+        List<Expression> pushed =
+            remaining.stream().filter(conjunct -> Expressions.readsOnly(conjunct, child)).toList();
+        remaining.removeAll(pushed);
+        inputs.add(rewriteNode(child, pushed));
+      } else {
+        inputs.add(new Rows(child));
+      }
+    }
+    return applyConjuncts(replaceChildren(join, inputs), remaining);
   }
 
   /** Returns whether the join's result is the union of its results for each row of that child. */

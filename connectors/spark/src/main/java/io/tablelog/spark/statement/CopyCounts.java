@@ -1,6 +1,7 @@
 package io.tablelog.spark.statement;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.tablelog.spark.convert.Expressions;
 import io.tablelog.spark.convert.Seqs;
@@ -18,11 +19,13 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.EqualTo;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.GreaterThan;
 import org.apache.spark.sql.catalyst.expressions.If;
 import org.apache.spark.sql.catalyst.expressions.IsNotNull;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.Multiply;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
+import org.apache.spark.sql.catalyst.expressions.Or;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.types.DataTypes;
 
@@ -108,6 +111,41 @@ final class CopyCounts {
         columns.buildOrThrow());
   }
 
+  int getFactorCount() {
+    return factors.size();
+  }
+
+  /** Limits the factors from {@code firstIndex} on to 1, as a DISTINCT above them does. */
+  void limitFactors(int firstIndex) {
+    factors
+        .subList(firstIndex, factors.size())
+        .replaceAll(factor -> countIf(new GreaterThan(factor, ZERO)));
+  }
+
+  /** Adds the last factor of a branch for {@link #uniteBranches}, which is 0 only in its rows. */
+  Rows endBranch(Rows rows) {
+    return addFactor(rows, ZERO);
+  }
+
+  /**
+   * Replaces the factors of a union's branches, which start at {@code firstIndexes}, with one that
+   * keeps a row if any branch with that row keeps it.
+   */
+  void uniteBranches(List<Integer> firstIndexes) {
+    Expression isInUnion = Literal.FalseLiteral();
+    Expression isKept = Literal.FalseLiteral();
+    for (int firstIndex : Lists.reverse(firstIndexes)) {
+      Expression isInBranch = new EqualTo(factors.remove(factors.size() - 1), ZERO);
+      List<Expression> branchFactors = factors.subList(firstIndex, factors.size());
+      isInUnion = new Or(isInUnion, isInBranch);
+      isKept =
+          new Or(isKept, new And(isInBranch, new GreaterThan(multiplyAll(branchFactors), ZERO)));
+      branchFactors.clear();
+    }
+    factors.add(new If(isInUnion, countIf(isKept), ONE));
+    antiJoins.clear();
+  }
+
   /** Makes the factors and the joins read each of {@code copies} in place of its key. */
   void renameColumns(Map<ExprId, Alias> copies) {
     factors.replaceAll(factor -> renameColumns(factor, copies));
@@ -124,7 +162,11 @@ final class CopyCounts {
   }
 
   Expression getProduct() {
-    return factors.stream().reduce(Multiply::new).orElse(ONE);
+    return multiplyAll(factors);
+  }
+
+  private static Expression multiplyAll(List<Expression> operands) {
+    return operands.stream().reduce(Multiply::new).orElse(ONE);
   }
 
   ImmutableMap<Attribute, RowChange> getJoins(LogicalPlan source) {
