@@ -10,6 +10,7 @@ import io.tablelog.core.expression.DisjunctionIndex;
 import io.tablelog.core.expression.PartitionPredicates;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.PredicateCodec;
+import io.tablelog.core.expression.PredicateWidening;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
@@ -55,6 +56,7 @@ public final class AsyncTransaction {
   private final TableSession session;
   private final HeldLease lease;
   private final HoldState hold;
+  private final TurnState turn;
 
   /** Its lock also guards the fields below, so no read is recorded while a request is built. */
   private final PendingCommit commit;
@@ -91,6 +93,7 @@ public final class AsyncTransaction {
     this.commit = new PendingCommit(session, lease, "write");
     this.snapshot = snapshot;
     this.hold = new HoldState(session.getScheduler());
+    this.turn = new TurnState(lease, session.getScheduler());
     if (snapshot.getFormatVersion() >= 2) {
       commit.allowAmendments();
     }
@@ -280,17 +283,51 @@ public final class AsyncTransaction {
    */
   public CompletableFuture<Void> reserveRewrites(
       Predicate predicate, Duration duration, boolean delaysGroups) {
-    boolean exemptsGroups =
-        !delaysGroups && FormatFeature.BATCH_GROUPS.isEnabledIn(getSnapshot().getFormat());
+    return getSnapshot().getFormatVersion() < 2
+        ? completedFuture(null)
+        : Failures.callTranslated(
+            () -> turn.setReservation(createRewriteReservation(predicate, duration, delaysGroups)));
+  }
+
+  /**
+   * Like {@link #reserveRewrites}, but the reservation is renewed in the background, and ends
+   * {@code timeout} after this process stops. It keeps the priority of a turn that has not ended.
+   * Internal to Tablelog's modules.
+   */
+  public CompletableFuture<Void> takeTurn(
+      Predicate predicate, Duration duration, Duration timeout, boolean delaysGroups) {
     return getSnapshot().getFormatVersion() < 2
         ? completedFuture(null)
         : Failures.callTranslated(
             () ->
-                lease.renewLease(
-                    RenewLease.newBuilder()
-                        .setRewriteReservation(
-                            createReservation(predicate, duration).toBuilder()
-                                .setExemptsGroups(exemptsGroups))));
+                turn.takeTurn(
+                    createRewriteReservation(predicate, timeout, delaysGroups), duration));
+  }
+
+  /** Makes any current turn end {@code duration} from now. Internal to Tablelog's modules. */
+  public void extendTurn(Duration duration) {
+    turn.extendTurn(duration);
+  }
+
+  /** Returns zero if the transaction has no turn. Internal to Tablelog's modules. */
+  public Duration getRemainingTurnTime() {
+    return turn.getRemainingTime();
+  }
+
+  /**
+   * Returns how many reservations of others, holds excluded, covered the last commit that was
+   * refused for a conflict. Internal to Tablelog's modules.
+   */
+  public int getEarlierReservationCount() {
+    return hold.getEarlierReservationCount();
+  }
+
+  /**
+   * Returns the least time until the table's budget allows the hold that the last refusal denied,
+   * or zero if the budget did not deny one. Internal to Tablelog's modules.
+   */
+  public Duration getHoldBudgetWait() {
+    return hold.getBudgetWait();
   }
 
   public CompletableFuture<Void> stageFiles() {
@@ -314,7 +351,7 @@ public final class AsyncTransaction {
    * Internal to Tablelog's modules.
    */
   public void setHoldPredicate(Predicate predicate) {
-    hold.setPredicate(PredicateCodec.encodePredicate(getSnapshot().bindPredicate(predicate)));
+    hold.setPredicate(PredicateWidening.encodeCover(getSnapshot().bindPredicate(predicate)));
   }
 
   public void setPreviewListener(Consumer<List<DataFile>> listener) {
@@ -400,6 +437,7 @@ public final class AsyncTransaction {
               } else if (failure == null
                   || !(Futures.unwrapFailure(failure) instanceof GroupRefusedException)) {
                 hold.recordRelease();
+                turn.stopRenewals();
               }
             });
   }
@@ -432,6 +470,7 @@ public final class AsyncTransaction {
 
   /** Releases the lease. The future never fails. */
   public CompletableFuture<Void> close() {
+    turn.stopRenewals();
     return commit.close();
   }
 
@@ -613,10 +652,18 @@ public final class AsyncTransaction {
     }
   }
 
+  private Reservation createRewriteReservation(
+      Predicate predicate, Duration duration, boolean delaysGroups) {
+    return createReservation(predicate, duration).toBuilder()
+        .setExemptsGroups(
+            !delaysGroups && FormatFeature.BATCH_GROUPS.isEnabledIn(getSnapshot().getFormat()))
+        .build();
+  }
+
   private Reservation createReservation(Predicate predicate, Duration duration) {
     checkArgument(!duration.isNegative(), "duration=%s must not be negative", duration);
     return Reservation.newBuilder()
-        .setPredicate(PredicateCodec.encodePredicate(getSnapshot().bindPredicate(predicate)))
+        .setPredicate(PredicateWidening.encodeCover(getSnapshot().bindPredicate(predicate)))
         .setDurationMs(duration.toMillis())
         .build();
   }

@@ -33,6 +33,8 @@ final class HoldState {
   private boolean acceptsPreview;
   private boolean isGranted;
   private long endNanos;
+  private int earlierReservationCount;
+  private Duration budgetWait = Duration.ZERO;
 
   /** The last grant, until the read version advances. */
   private HoldResponse unreadGrant = HoldResponse.getDefaultInstance();
@@ -69,14 +71,15 @@ final class HoldState {
       Duration duration =
           INITIAL_DURATION.multipliedBy(
               IntMath.saturatedPow(2, Math.max(0, failedCount + 1 - IN_MEMORY_HOLD_COUNT)));
+      // A direct writer that broke a long hold would make the others wait for nothing.
+      boolean isLong = minDuration.compareTo(INITIAL_DURATION) > 0;
       request
           .getHoldBuilder()
           .setDurationMs(
               Comparators.min(Comparators.max(duration, minDuration), maxDuration).toMillis())
           .setAcceptsPreview(acceptsPreview)
-          .setIsLogged(failedCount >= IN_MEMORY_HOLD_COUNT)
-          .setIsUnconditional(
-              denialCount >= MAX_DENIAL_COUNT || minDuration.compareTo(INITIAL_DURATION) > 0);
+          .setIsLogged(failedCount >= IN_MEMORY_HOLD_COUNT || isLong)
+          .setIsUnconditional(denialCount >= MAX_DENIAL_COUNT || isLong);
       if (predicate != null) {
         request.getHoldBuilder().setPredicate(predicate);
       }
@@ -94,6 +97,16 @@ final class HoldState {
     isGranted = response.getOutcome() == HoldResponse.Outcome.GRANTED;
     endNanos = scheduler.getNanoTime() + Duration.ofMillis(response.getDurationMs()).toNanos();
     unreadGrant = response;
+    earlierReservationCount = response.getEarlierReservationCount();
+    budgetWait = Duration.ofMillis(response.getBudgetWaitMs());
+  }
+
+  synchronized int getEarlierReservationCount() {
+    return earlierReservationCount;
+  }
+
+  synchronized Duration getBudgetWait() {
+    return budgetWait;
   }
 
   synchronized void recordRelease() {

@@ -142,7 +142,8 @@ public final class Transaction implements TableWrite {
 
   /**
    * Like {@link #reserveRows}, but delays only commits that remove files, and never an append. The
-   * oldest of several overlapping reservations has priority. Does nothing in format version 1.
+   * oldest of several overlapping ones has priority, after those of {@link #reserveRows}. Does
+   * nothing in format version 1.
    */
   public void reserveRewrites(Predicate predicate, Duration duration) {
     Blocking.awaitResult(transaction.reserveRewrites(predicate, duration));

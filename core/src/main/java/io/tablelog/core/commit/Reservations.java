@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,18 @@ final class Reservations {
 
   private record Key(long sequence, long leaseId, Kind kind) {}
 
-  private record Timer(Key key, ReservedPredicate predicate, long endNanos, boolean exemptsGroups) {
+  /** A reservation that delays appends must not wait for a queue of rewrite reservations. */
+  private static final Comparator<Timer> PRIORITY_ORDER =
+      Comparator.<Timer, Boolean>comparing(timer -> timer.key().kind() == Kind.REWRITES)
+          .thenComparingLong(Timer::firstSequence);
+
+  /** {@code firstSequence} precedes the key's sequence after renewals that kept the priority. */
+  private record Timer(
+      Key key,
+      long firstSequence,
+      ReservedPredicate predicate,
+      long endNanos,
+      boolean exemptsGroups) {
     boolean coversCommit(LoadedCommit commit) {
       if (exemptsGroups && isGroupOrSmallCompaction(commit.record().getEntry())) {
         return false;
@@ -73,7 +85,7 @@ final class Reservations {
   /** Stays here after its holder's commit is accepted, because that log object may lose. */
   private @Nullable Timer inMemoryHold;
 
-  /** Those of the above whose leases are open, oldest first. */
+  /** Those of the above whose leases are open, in {@link #PRIORITY_ORDER}. */
   private List<Timer> timers = List.of();
 
   /** {@code logsAllHolds} is for a direct writer, which sees no other writer's requests. */
@@ -104,10 +116,11 @@ final class Reservations {
       current.add(inMemoryHold);
     }
     current.addAll(logged.values());
-    current.sort(Comparator.comparingLong(timer -> timer.key().sequence()));
+    current.sort(PRIORITY_ORDER);
     loggedTimers = logged;
     timers = current;
     budget.setRemainingHoldTime(findRemainingTime(key -> key.kind() == Kind.HOLD));
+    budget.removeWaiters(leaseId -> state.findLease(leaseId) == null);
   }
 
   /** Returns how long another holder's reservation still covers {@code commit}, or zero. */
@@ -124,18 +137,22 @@ final class Reservations {
         .filter(commit.removalMatches()::isUndecided);
   }
 
+  /** Returns how many reservations of other leases, holds excluded, would delay {@code commit}. */
+  int countEarlierReservations(LoadedCommit commit) {
+    return (int)
+        streamCoveringTimers(commit).filter(timer -> timer.key().kind() != Kind.HOLD).count();
+  }
+
   private @Nullable Timer findCoveringTimer(LoadedCommit commit) {
-    for (Timer timer : timers) {
-      long remainingNanos = timer.endNanos() - scheduler.getNanoTime();
-      if (remainingNanos > 0 && timer.key().leaseId() == commit.getTransactionLeaseId()) {
-        // A holder yields only to older reservations, so two holders never wait for each other.
-        break;
-      }
-      if (remainingNanos > 0 && timer.coversCommit(commit)) {
-        return timer;
-      }
-    }
-    return null;
+    return timers.isEmpty() ? null : streamCoveringTimers(commit).findFirst().orElse(null);
+  }
+
+  /** A holder yields only to those before its own, so two holders never wait for each other. */
+  private Stream<Timer> streamCoveringTimers(LoadedCommit commit) {
+    return timers.stream()
+        .filter(timer -> timer.endNanos() - scheduler.getNanoTime() > 0)
+        .takeWhile(timer -> timer.key().leaseId() != commit.getTransactionLeaseId())
+        .filter(timer -> timer.coversCommit(commit));
   }
 
   /** Returns how long a lease still delays all conflicting commits, or zero. */
@@ -153,21 +170,8 @@ final class Reservations {
     return Duration.ofNanos(remainingNanos);
   }
 
-  /** A holder that had to wait for an older reservation would stall the others for nothing. */
-  boolean canGrantHold(LoadedCommit commit) {
-    return (budget.isAvailable() || (hasTurnBesideGroups(commit) && budget.isBetweenHolds()))
-        && findDelay(commit).isZero();
-  }
-
-  /** The small compactions that pass such a turn retry so often that they take the whole budget. */
-  private boolean hasTurnBesideGroups(LoadedCommit commit) {
-    return !Timer.isGroupOrSmallCompaction(commit.record().getEntry())
-        && timers.stream()
-            .anyMatch(
-                timer ->
-                    timer.exemptsGroups()
-                        && timer.key().leaseId() == commit.getTransactionLeaseId()
-                        && timer.endNanos() - scheduler.getNanoTime() > 0);
+  HoldBudget getBudget() {
+    return budget;
   }
 
   boolean isHeldInMemory() {
@@ -184,6 +188,7 @@ final class Reservations {
     inMemoryHold =
         new Timer(
             new Key(sequence, leaseId, Kind.HOLD),
+            sequence,
             new ReservedPredicate(predicate, scheduler.getUrgentExecutor()),
             scheduler.getNanoTime() + duration.toNanos(),
             /* exemptsGroups= */ false);
@@ -211,10 +216,26 @@ final class Reservations {
     Duration remaining = Duration.ofMillis(Math.max(0, reservation.getDurationMs() - elapsedMs));
     return new Timer(
         key,
-        new ReservedPredicate(
-            PredicateCodec.decodePredicate(reservation.getPredicate()),
-            scheduler.getUrgentExecutor()),
+        getFirstSequence(reservation),
+        reusePredicate(key, PredicateCodec.decodePredicate(reservation.getPredicate())),
         scheduler.getNanoTime() + remaining.toNanos(),
         key.kind() == Kind.REWRITES && reservation.getExemptsGroups());
+  }
+
+  /** A renewal keeps the index of its predicate, which may take seconds to build. */
+  private ReservedPredicate reusePredicate(Key key, BoundPredicate predicate) {
+    return loggedTimers.values().stream()
+        .filter(timer -> timer.key().leaseId() == key.leaseId())
+        .map(Timer::predicate)
+        .filter(known -> known.getPredicate().equals(predicate))
+        .findFirst()
+        .orElseGet(() -> new ReservedPredicate(predicate, scheduler.getUrgentExecutor()));
+  }
+
+  /** Returns the sequence by which {@code reservation} is ordered among those of its kind. */
+  static long getFirstSequence(Reservation reservation) {
+    return reservation.getFirstSequence() != 0
+        ? reservation.getFirstSequence()
+        : reservation.getSequence();
   }
 }

@@ -42,6 +42,10 @@ final class ReservedPredicate {
     return (isIndexed ? getIndex() : predicate).mayMatch(file);
   }
 
+  BoundPredicate getPredicate() {
+    return predicate;
+  }
+
   boolean isIndexed() {
     return isIndexed;
   }

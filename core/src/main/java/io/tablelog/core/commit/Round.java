@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import io.tablelog.core.commit.Decision.Postponed;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.PredicateCodec;
+import io.tablelog.core.expression.PredicateWidening;
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.DataChange;
@@ -191,8 +192,8 @@ final class Round {
     }
     if (earlyDecision == null && HistoryChecker.isNeeded(commit)) {
       earlyDecision = checkConflicts(commit.readSet(), pending.historyCheck);
-      if (earlyDecision instanceof Decision.Response refused && pending.request.hasHold()) {
-        return answerHoldRequest(pending, commit, refused.response().getRefusal());
+      if (earlyDecision instanceof Decision.Response refused) {
+        return answerConflict(pending, commit, refused.response().getRefusal());
       }
     }
     if (earlyDecision == null
@@ -319,33 +320,51 @@ final class Round {
         : new Decision.Delayed(delay);
   }
 
-  private Decision answerHoldRequest(PendingCommit pending, LoadedCommit commit, Refusal refusal) {
-    // A request gets one hold, even if that has expired before its writer has read the receipt.
-    HoldResponse.Outcome outcome =
-        pending.hasLoggedHold ? HoldResponse.Outcome.GRANTED : tryHold(pending.request, commit);
-    Duration remaining = reservations.findRemainingTime(commit.getTransactionLeaseId());
-    return Decision.refuseCommit(
-        refusal.toBuilder()
-            .setHold(
-                HoldResponse.newBuilder().setOutcome(outcome).setDurationMs(remaining.toMillis()))
-            .build());
+  /** Adds to {@code refusal} what the transaction must wait for, and any hold that it gets. */
+  private Decision answerConflict(PendingCommit pending, LoadedCommit commit, Refusal refusal) {
+    HoldResponse.Builder hold =
+        HoldResponse.newBuilder()
+            .setEarlierReservationCount(reservations.countEarlierReservations(commit));
+    if (pending.request.hasHold()) {
+      // A request gets one hold, even if that has expired before its writer has read the receipt.
+      hold.setOutcome(
+          pending.hasLoggedHold
+              ? HoldResponse.Outcome.GRANTED
+              : tryHold(pending.request, commit, hold));
+      hold.setDurationMs(reservations.findRemainingTime(commit.getTransactionLeaseId()).toMillis());
+    } else if (hold.getEarlierReservationCount() == 0) {
+      return Decision.refuseCommit(refusal);
+    }
+    return Decision.refuseCommit(refusal.toBuilder().setHold(hold).build());
   }
 
-  private HoldResponse.Outcome tryHold(CommitRequest request, LoadedCommit commit) {
+  /** Sets the wait in {@code response} if the budget denies the hold. */
+  private HoldResponse.Outcome tryHold(
+      CommitRequest request, LoadedCommit commit, HoldResponse.Builder response) {
     long leaseId = commit.getTransactionLeaseId();
     // A request is decided again after a lost race, and a copy of it may arrive.
     if (!reservations.findRemainingTime(leaseId).isZero()) {
       return HoldResponse.Outcome.GRANTED;
     }
-    if (leaseId == 0 || !reservations.canGrantHold(commit)) {
+    HoldBudget budget = reservations.getBudget();
+    // A holder that had to wait for an earlier reservation would stall the others for nothing.
+    if (leaseId == 0 || response.getEarlierReservationCount() > 0) {
+      budget.suspendRequest(leaseId);
       return HoldResponse.Outcome.TABLE_BUSY;
     }
-    if (!request.getHold().getIsUnconditional()
+    HoldRequest hold = request.getHold();
+    Duration wait = budget.requestHold(leaseId, Duration.ofMillis(hold.getDurationMs()));
+    if (!wait.isZero()) {
+      response.setBudgetWaitMs(Math.max(1, wait.toMillis()));
+      return HoldResponse.Outcome.TABLE_BUSY;
+    }
+    if (!hold.getIsUnconditional()
         && !new UnexaminedChanges(commit.readSet(), request.getReadVersion())
             .fitHold(state, entries, log)) {
+      budget.suspendRequest(leaseId);
       return HoldResponse.Outcome.TOO_MANY_CHANGES;
     }
-    HoldRequest hold = request.getHold();
+    budget.recordGrant(leaseId);
     startHold(
         hold,
         leaseId,
@@ -359,7 +378,7 @@ final class Round {
     if (reservations.mustLogHold(hold)) {
       Reservation.Builder reservation =
           Reservation.newBuilder()
-              .setPredicate(PredicateCodec.encodePredicate(predicate))
+              .setPredicate(PredicateWidening.encodeCover(predicate))
               .setDurationMs(hold.getDurationMs())
               .setIsHold(transition.getHeader().hasFormat());
       addRecord(
@@ -431,8 +450,11 @@ final class Round {
 
   private Decision acceptRecord(LogRecord requested, RowIdAssignment rowIds) {
     if (!requested.hasEntry()) {
-      addRecord(requested);
       RenewLease renewal = requested.getRenewLease();
+      addRecord(
+          renewal.hasRewriteReservation()
+              ? requested.toBuilder().setRenewLease(assignPriority(renewal)).build()
+              : requested);
       if (renewal.hasReservation()) {
         reservations.endHold(renewal.getLeaseId());
       }
@@ -454,6 +476,17 @@ final class Round {
     }
     EntryBatches.listRecords(entry, header).forEach(acceptedBatches::addBatch);
     return Decision.acceptCommit(entry.getVersion());
+  }
+
+  /** The record states the priority, so that every committer orders the reservations alike. */
+  private RenewLease assignPriority(RenewLease renewal) {
+    Reservation replaced =
+        requireNonNull(transition.findLease(renewal.getLeaseId())).getRewriteReservation();
+    RenewLease.Builder logged = renewal.toBuilder().clearKeepsPriority();
+    logged
+        .getRewriteReservationBuilder()
+        .setFirstSequence(renewal.getKeepsPriority() ? Reservations.getFirstSequence(replaced) : 0);
+    return logged.build();
   }
 
   private void addRecord(LogRecord record) {

@@ -16,6 +16,7 @@ import io.tablelog.core.expression.Predicates;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.SchemaChangedException;
 import io.tablelog.jobs.TableJob;
+import io.tablelog.jobs.rewrite.ContendedCommit;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.planner.engine.Execution;
 import io.tablelog.planner.engine.Statement;
@@ -52,7 +53,8 @@ public final class RowChangeJob extends TableJob {
   public static JobResult commitStatement(
       Transaction transaction, Statement statement, RedoPolicy policy, @Nullable BatchId batch) {
     try {
-      return runStatement(transaction, statement, policy, batch);
+      ContendedCommit contention = ContendedCommit.createForStatement(transaction, policy);
+      return runStatement(transaction, contention, statement, policy, batch);
     } catch (StaleSourceException e) {
       throw e.toConflict("Run the statement again.");
     }
@@ -83,7 +85,8 @@ public final class RowChangeJob extends TableJob {
   }
 
   private JobResult runUntilCommitted(Transaction transaction, @Nullable BatchId batch) {
-    Reruns reruns = new Reruns(transaction, policy, statementFactory);
+    ContendedCommit contention = ContendedCommit.createForStatement(transaction, policy);
+    Reruns reruns = new Reruns(transaction, contention, policy, statementFactory);
     boolean isRerun = statementFactory.hasFailedRun();
     boolean isOversized = false;
     while (true) {
@@ -91,7 +94,7 @@ public final class RowChangeJob extends TableJob {
           isRerun && !isOversized
               ? statementFactory.prepareIncrementalStatement(transaction)
               : statementFactory.prepareStatement(transaction)) {
-        return runStatement(transaction, statement, policy, batch);
+        return runStatement(transaction, contention, statement, policy, batch);
       } catch (StaleSourceException e) {
         reruns.prepareRerun(e);
         isRerun = true;
@@ -132,7 +135,11 @@ public final class RowChangeJob extends TableJob {
   }
 
   private static JobResult runStatement(
-      Transaction transaction, Statement statement, RedoPolicy policy, @Nullable BatchId batch) {
+      Transaction transaction,
+      ContendedCommit contention,
+      Statement statement,
+      RedoPolicy policy,
+      @Nullable BatchId batch) {
     Execution execution = new HoldAwareExecution(statement.getExecution(), transaction);
     try (var source =
             MaterializedSource.materializeSource(
@@ -143,7 +150,8 @@ public final class RowChangeJob extends TableJob {
         var targetReads =
             new TargetReads(
                 statement, transaction.getSnapshot().getDefinition().getSchema(), source)) {
-      return new StatementRun(transaction, statement, execution, source, targetReads, policy)
+      return new StatementRun(
+              transaction, contention, statement, execution, source, targetReads, policy)
           .runRounds(batch);
     }
   }

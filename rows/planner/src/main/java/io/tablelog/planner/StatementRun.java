@@ -1,6 +1,5 @@
 package io.tablelog.planner;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.primitives.ImmutableIntArray;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Change;
@@ -16,6 +15,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.SchemaChangedException;
+import io.tablelog.jobs.rewrite.ContendedCommit;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.planner.engine.Execution;
 import io.tablelog.planner.engine.RowEngine;
@@ -24,9 +24,9 @@ import io.tablelog.planner.engine.Source;
 import io.tablelog.planner.engine.Statement;
 import io.tablelog.planner.source.MaterializedSource;
 import io.tablelog.planner.task.StatementPlan;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +40,7 @@ final class StatementRun {
   private static final Logger LOG = LoggerFactory.getLogger(StatementRun.class);
 
   private final Transaction transaction;
+  private final ContendedCommit contention;
   private final Statement statement;
   private final RedoPolicy policy;
   private final Snapshot firstSnapshot;
@@ -54,12 +55,14 @@ final class StatementRun {
 
   StatementRun(
       Transaction transaction,
+      ContendedCommit contention,
       Statement statement,
       Execution execution,
       MaterializedSource source,
       TargetReads targetReads,
       RedoPolicy policy) {
     this.transaction = transaction;
+    this.contention = contention;
     this.statement = statement;
     this.policy = policy;
     firstSnapshot = transaction.getSnapshot();
@@ -77,7 +80,9 @@ final class StatementRun {
     edits = new FileEdits(transaction);
     backlog = new Backlog(plan, edits);
     result = new IncrementalResult(plan, execution, source, backlog, edits);
-    delays = new WriterDelays(transaction, getAllReads(), policy, execution.getMaxDriverWeight());
+    delays =
+        new WriterDelays(
+            transaction, contention, getAllReads(), policy, execution.getMaxDriverWeight());
     transaction.setPreviewListener(
         files -> {
           targetReads.prefetchFiles(files);
@@ -148,7 +153,9 @@ final class StatementRun {
         firstSnapshot
             .withStatistics(StatisticsSelection.of(plan.getPruningFieldIds()))
             .scanFiles(readPredicate));
-    runRound();
+    try (RoundTimer timer = new RoundTimer()) {
+      runRound(timer);
+    }
   }
 
   /** Returns empty if the statement needs another round. */
@@ -166,13 +173,14 @@ final class StatementRun {
       // Leaves room for the last round's files, so that no list is staged during a hold.
       transaction.stageFiles();
     }
+    Supplier<Committed> attempt =
+        () -> batch == null ? transaction.commitWithoutBatchId() : transaction.commitBatch(batch);
+    if (isLastPass) {
+      return Optional.of(attempt.get());
+    }
     try {
-      return Optional.of(
-          batch == null ? transaction.commitWithoutBatchId() : transaction.commitBatch(batch));
+      return Optional.of(contention.commitInTurn(attempt));
     } catch (CommitConflictException conflict) {
-      if (isLastPass) {
-        throw conflict;
-      }
       delays.checkCanFinish(conflict);
       return Optional.empty();
     }
@@ -183,9 +191,15 @@ final class StatementRun {
     if (isLastRound) {
       delays.reserveLastRound();
     }
+    try (RoundTimer timer = new RoundTimer()) {
+      return runNextRound(batch, timer);
+    }
+  }
+
+  private Optional<Committed> runNextRound(@Nullable BatchId batch, RoundTimer timer) {
     collectBacklog();
     if (backlog.isEmpty() && !result.hasRecountedSourceRows()) {
-      delays.recordRound(0, Duration.ZERO, /* ranInDriver= */ true);
+      delays.recordRound(0, timer, /* ranInDriver= */ true);
       return Optional.empty();
     }
     // That commit changes the same rows, so this run would redo all of them.
@@ -194,7 +208,7 @@ final class StatementRun {
             ? Optional.empty()
             : transaction.findDuplicate(batch);
     if (duplicate.isEmpty()) {
-      runRound();
+      runRound(timer);
     }
     return duplicate;
   }
@@ -209,19 +223,19 @@ final class StatementRun {
     }
   }
 
-  private void runRound() {
-    Stopwatch stopwatch = Stopwatch.createStarted();
+  private void runRound(RoundTimer timer) {
     long weight = backlog.getWeight();
     boolean runsInDriver = delays.fitsDriver(backlog);
     result.runRound(runsInDriver, transaction.isHolding());
-    delays.recordRound(weight, stopwatch.elapsed(), runsInDriver);
+    delays.recordRound(weight, timer, runsInDriver);
     LOG.debug(
-        "Round {} examined weight={} at version {} in {}, with isHolding={}",
+        "Round {} examined weight={} at version {} in {} ms, with isHolding={} and isQueued={}",
         result.getRoundCount(),
         weight,
         transaction.getSnapshot().getVersion(),
-        stopwatch,
-        transaction.isHolding());
+        timer.getDuration().toMillis(),
+        transaction.isHolding(),
+        contention.isQueued());
     statement.reportRound(result.getRoundCount());
   }
 

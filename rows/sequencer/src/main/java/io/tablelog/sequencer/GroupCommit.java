@@ -1,17 +1,15 @@
 package io.tablelog.sequencer;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.Comparators;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Committed;
 import io.tablelog.client.GroupRefusedException;
 import io.tablelog.client.Transaction;
-import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.TableDefinition;
-import io.tablelog.core.service.TableService;
 import io.tablelog.jobs.JobResult;
+import io.tablelog.jobs.rewrite.ContendedCommit;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.sequencer.index.StoredRow;
 import java.time.Duration;
@@ -30,12 +28,14 @@ import org.slf4j.LoggerFactory;
 final class GroupCommit implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(GroupCommit.class);
   private static final int MAX_ROUND_COUNT = 100;
-  private static final Duration MAX_HOLD = Duration.ofSeconds(10);
-  private static final Duration MIN_RESERVATION = Duration.ofSeconds(2);
-  private static final int RESERVED_ROUND_COUNT = 4;
+  private static final Duration MAX_HOLD = Duration.ofSeconds(30);
+
+  /** A group fails after this many consecutive conflicts in its turn that no hold could prevent. */
+  private static final int MAX_OVERLONG_ROUND_COUNT = 3;
 
   private final SequencerContext context;
   private final Transaction transaction;
+  private final ContendedCommit contention;
   private final InterleavedWrites interleaving;
 
   /** The batches that this transaction may still commit. */
@@ -52,6 +52,11 @@ final class GroupCommit implements AutoCloseable {
   /** Whether the read version includes every commit that preceded the members' submission. */
   private boolean isHeadConfirmed;
 
+  /** The conflicts at which the group did not have to wait for other transactions. */
+  private int conflictCount;
+
+  private int overlongRoundCount;
+
   GroupCommit(
       SequencerContext context,
       Transaction transaction,
@@ -60,6 +65,7 @@ final class GroupCommit implements AutoCloseable {
     this.interleaving = interleaving;
     this.context = context;
     this.transaction = transaction;
+    this.contention = ContendedCommit.createForUpserts(transaction, MAX_HOLD);
     this.members = new ArrayList<>(batches);
     transaction.setOperation(Sequencer.OPERATION);
     transaction.setPreviewListener(context.index()::prefetchFiles);
@@ -106,28 +112,30 @@ final class GroupCommit implements AutoCloseable {
    * @return the files that were added
    */
   List<DataFile> commitBatches(Consumer<GroupEdits> editsListener) {
-
+    Stopwatch stopwatch = Stopwatch.createStarted();
     restartReads(0);
     for (int roundCount = 1; ; ) {
-      Stopwatch stopwatch = Stopwatch.createStarted();
       GroupPlan current = prepareAttempt();
       if (current == null) {
         return List.of();
       }
       editsListener.accept(edits);
       Duration roundDuration = stopwatch.elapsed();
+      contention.setPredicate(current.keyPredicate);
+      contention.recordRound(roundDuration);
+      // One conflict is usually with a job that has just used the table's hold.
+      if (roundCount > 1) {
+        contention.requestHold(/* isShrinking= */ false);
+      }
       try {
-        Committed committed =
-            Transfers.awaitResult(
-                transaction
-                    .getAsync()
-                    .commitGroup(members.stream().map(WaitingBatch::member).toList()));
+        Committed committed = contention.commitInTurn(this::sendGroup);
         JobResult result =
             JobResult.createResult(committed, edits.added(), edits.removed(), roundCount);
         interleaving.recordGroup(committed.version(), readFiles);
         members.forEach(member -> member.outcome().complete(result));
         return edits.added();
       } catch (GroupRefusedException refusal) {
+        stopwatch.reset().start();
         refusal
             .getDuplicates()
             .forEach((index, original) -> members.get(index).completeAsDuplicate(original));
@@ -135,18 +143,25 @@ final class GroupCommit implements AutoCloseable {
             .getFailures()
             .forEach(
                 (index, failure) -> members.get(index).outcome().completeExceptionally(failure));
+        if (!transaction.isHolding()) {
+          // The remaining members need a round anyway, which should not start out of date.
+          restartReads(0);
+        }
       } catch (CommitConflictException conflict) {
-        if (roundCount++ == MAX_ROUND_COUNT) {
-          throw conflict;
+        LOG.debug(
+            "Round {} took {} ms and conflicted, with isHolding={}, isQueued={} and isWaiting={}: {}",
+            roundCount,
+            roundDuration.toMillis(),
+            transaction.isHolding(),
+            contention.isQueued(),
+            contention.isWaiting(),
+            conflict.getMessage());
+        checkCanFinish(conflict, roundDuration);
+        if (++roundCount > 2 && !transaction.isHolding()) {
+          contention.requestTurn();
         }
-        if (roundCount > 2 && !transaction.isHolding()) {
-          reserveTurn(current.keyPredicate, roundDuration, roundCount - 2);
-        }
-        if (roundCount == 2) {
-          // One conflict is usually with a job that has just used the table's hold.
-          transaction.requestHold(MAX_HOLD);
-        }
-        if (roundCount <= 3 && !transaction.isHolding()) {
+        stopwatch.reset().start();
+        if (roundCount <= 3 && !transaction.isHolding() && contention.getIdleTime().isZero()) {
           // Confirming the head would cost a request to the store.
           restartReads(conflict.getConflictingVersion());
         } else {
@@ -161,16 +176,30 @@ final class GroupCommit implements AutoCloseable {
     transaction.close();
   }
 
-  /**
-   * Competing sequencers get no hold, so they commit in the order of their reservations. Each
-   * further reservation is longer, until it outlasts the wait for the older ones.
-   */
-  private void reserveTurn(Predicate keyPredicate, Duration roundDuration, int reservationCount) {
-    Duration duration =
-        Comparators.max(MIN_RESERVATION, roundDuration.multipliedBy(RESERVED_ROUND_COUNT));
-    transaction.reserveRewrites(
-        keyPredicate,
-        Comparators.min(duration.multipliedBy(reservationCount), TableService.MAX_RESERVATION));
+  private Committed sendGroup() {
+    return Transfers.awaitResult(
+        transaction.getAsync().commitGroup(members.stream().map(WaitingBatch::member).toList()));
+  }
+
+  /** Throws {@code conflict}, with the reason, if the group cannot commit even in its turn. */
+  private void checkCanFinish(CommitConflictException conflict, Duration roundDuration) {
+    conflictCount += contention.isWaiting() ? 0 : 1;
+    if (roundDuration.compareTo(MAX_HOLD) <= 0) {
+      overlongRoundCount = 0;
+    } else if (conflictCount > 2 && !contention.isQueued()) {
+      overlongRoundCount++;
+    }
+    if (conflictCount == MAX_ROUND_COUNT || overlongRoundCount == MAX_OVERLONG_ROUND_COUNT) {
+      throw new CommitConflictException(
+          "The upserts cannot catch up with other writers: after %s conflicts, their last round took %s ms, and they may delay other writers for %s ms. Send smaller batches, or give the sequencer more cores. %s"
+              .formatted(
+                  conflictCount,
+                  roundDuration.toMillis(),
+                  MAX_HOLD.toMillis(),
+                  conflict.getMessage()),
+          conflict.getConflictingVersion(),
+          conflict.getConflictingFiles());
+    }
   }
 
   /**

@@ -20,10 +20,12 @@ import io.tablelog.client.SequencerClient;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.PredicateWidening;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.service.TableService;
+import io.tablelog.jobs.rewrite.ContendedCommit;
 import io.tablelog.parquet.deletion.DeletedPositions;
 import io.tablelog.parquet.deletion.DeletionVectorReader;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
@@ -70,6 +72,7 @@ public final class ShardedCommit {
 
   private final Table table;
   private final Transaction transaction;
+  private final ContendedCommit contention;
   private final Shards shards;
   private final List<Integer> shardIndexes;
   private final Map<Integer, ChangeShard.Output> outputs = new TreeMap<>();
@@ -81,10 +84,14 @@ public final class ShardedCommit {
 
   private List<Predicate> predicates = List.of();
 
+  /** Covers all of {@link #predicates}, and has a bounded size. */
+  private Predicate readPredicate = Predicates.alwaysFalse();
+
   /** The caller closes {@code transaction}. */
   public ShardedCommit(Table table, Transaction transaction, Shards shards) {
     this.table = table;
     this.transaction = transaction;
+    this.contention = ContendedCommit.createForUpserts(transaction, TableService.MAX_RESERVATION);
     this.shards = shards;
     this.shardIndexes = IntStream.range(0, shards.getShardCount()).boxed().toList();
     transaction.setOperation(Sequencer.OPERATION);
@@ -107,23 +114,30 @@ public final class ShardedCommit {
 
   private Committed runRounds(
       GroupedBatch member, @Nullable PreviousBatch previous, Runnable checkInput) {
+    GroupedBatch ordered =
+        previous == null ? member.withIncreasingNumber() : member.withPredecessor(previous);
     Duration longestRound = Duration.ZERO;
-    for (int roundCount = 1; ; roundCount++) {
+    int conflictCount = 0;
+    while (true) {
       Stopwatch stopwatch = Stopwatch.createStarted();
       GroupEdits edits = runRound();
       longestRound = Comparators.max(longestRound, stopwatch.elapsed());
+      contention.recordRound(stopwatch.elapsed());
       transaction.removeFiles(edits.removed());
       transaction.addFiles(edits.added());
       try {
-        return sendCommit(
-            previous == null ? member.withIncreasingNumber() : member.withPredecessor(previous));
+        return contention.commitInTurn(() -> sendCommit(ordered));
       } catch (CommitConflictException conflict) {
-        if (roundCount == MAX_ROUND_COUNT) {
+        boolean isQueued = contention.isQueued();
+        if (!isQueued && ++conflictCount == MAX_ROUND_COUNT) {
           throw conflict;
         }
         transaction.cancelRemovals(edits.removed());
         transaction.cancelAdditions(edits.added());
-        reserveKeys(longestRound, /* delaysAppends= */ roundCount > 1);
+        contention.requestTurn();
+        if (!isQueued && conflictCount > 1) {
+          reserveKeys(longestRound);
+        }
         transaction.advanceReadVersion();
         checkInput.run();
       }
@@ -142,26 +156,26 @@ public final class ShardedCommit {
     }
   }
 
-  private void reserveKeys(Duration roundDuration, boolean delaysAppends) {
+  private void reserveKeys(Duration roundDuration) {
     Duration duration =
         Comparators.min(
             Comparators.max(MIN_RESERVATION, roundDuration.multipliedBy(RESERVED_ROUND_COUNT)),
             TableService.MAX_RESERVATION);
-    transaction.reserveRewrites(Predicates.or(predicates), duration);
-    if (delaysAppends) {
-      transaction.reserveRows(Predicates.or(predicates), duration);
-    }
+    transaction.reserveRows(readPredicate, duration);
   }
 
   private GroupEdits runRound() {
     TableDefinition definition = transaction.getDefinition();
     if (!definition.equals(appliedDefinition)) {
       predicates = shards.runTasks(shardIndexes, shard -> shard.computePredicate(definition));
+      readPredicate =
+          PredicateWidening.coverPredicate(Predicates.or(predicates), definition.getSchema());
+      contention.setPredicate(readPredicate);
       outputs.clear();
       appliedDefinition = definition;
       transaction.setDefinitionCheck(GroupChanges.requireDefinition(definition));
     }
-    List<DataFile> files = List.copyOf(transaction.scanFiles(Predicates.or(predicates)));
+    List<DataFile> files = List.copyOf(transaction.scanFiles(readPredicate));
     // Unlike equality, the order of files distinguishes their row ids.
     Set<DataFile> sortedFiles = ImmutableSortedSet.copyOf(files);
     List<DataFile> changedFiles = List.copyOf(Sets.symmetricDifference(appliedFiles, sortedFiles));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.AsyncTransaction;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -134,23 +136,100 @@ class HoldTest extends ScenarioTest {
   }
 
   @Test
-  void grantsALongHoldBeyondTheBudgetOnlyToATurnBesideGroups() {
+  void repaysTheWholeDebtOfALongHoldEvenBeforeATurnBesideGroups() {
     cluster.startServer("server");
     loop.awaitResult(upsertRow(openTable()));
     AsyncTransaction first = beginReader();
-    first.setMinHold(Duration.ofSeconds(4));
+    first.setMinHold(Duration.ofSeconds(10));
     refuseCommit(first, 1);
-    loop.advanceTime(Duration.ofSeconds(3));
+    loop.advanceTime(Duration.ofSeconds(9));
     assertThat(first.isHolding()).isTrue();
-    loop.advanceTime(Duration.ofSeconds(1));
+    loop.advanceTime(Duration.ofSeconds(31));
 
     AsyncTransaction second = refuseCommit(beginReader(), 1);
     assertThat(second.isHolding()).isFalse();
     loop.awaitResult(
         second.reserveRewrites(
             READ_ROWS.predicate(), Duration.ofSeconds(10), /* delaysGroups= */ false));
+    assertThat(refuseCommit(second, 1).isHolding()).isFalse();
 
+    assertThat(second.getHoldBudgetWait()).isBetween(Duration.ofSeconds(1), Duration.ofSeconds(5));
+    loop.advanceTime(second.getHoldBudgetWait());
     assertThat(refuseCommit(second, 1).isHolding()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsTheNextHoldForTheFirstRequesterUntilItsTimeout(boolean repeatsRequest) {
+    cluster.startServer("server");
+    AsyncTransaction slow = beginReader();
+    slow.setMinHold(Duration.ofSeconds(6));
+    AsyncTransaction fast = beginReader();
+    AsyncTransaction holder = refuseCommit(beginReader(), 1);
+    assertThat(refuseCommit(slow, 0).isHolding()).isFalse();
+    loop.awaitResult(holder.close());
+    loop.advanceTime(Duration.ofSeconds(3));
+
+    assertThat(refuseCommit(fast, 0).isHolding()).isFalse();
+
+    loop.advanceTime(Duration.ofSeconds(repeatsRequest ? 0 : 5));
+    assertThat(refuseCommit(repeatsRequest ? slow : fast, 0).isHolding()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void servesTurnsInOrderLongAfterTheirTimeout(boolean usesServer) {
+    if (usesServer) {
+      cluster.startServer("server");
+    }
+    appendAndClose("a");
+    List<AsyncTransaction> queue = Stream.generate(this::prepareDeletion).limit(4).toList();
+    // The transaction that began last is first, and is the last to be renewed.
+    for (AsyncTransaction transaction : Lists.reverse(queue)) {
+      takeTurn(transaction, Duration.ofSeconds(3 + 3 * queue.indexOf(transaction)));
+    }
+    loop.advanceTime(Duration.ofSeconds(50));
+    appendAndClose("a");
+
+    assertThat(queue.stream().map(this::countEarlierReservations)).containsExactly(3, 2, 1, 0);
+    loop.awaitResult(queue.get(3).close());
+    assertThat(queue.stream().limit(3).map(this::countEarlierReservations))
+        .containsExactly(2, 1, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void endsATurnAfterItsDurationOrSoonAfterItsProcess(boolean crashes) {
+    cluster.startServer("server");
+    appendAndClose("a");
+    CheckedTable holder = openTable();
+    takeTurn(loop.awaitResult(holder.table.beginTransaction()), Duration.ofSeconds(3));
+    AsyncTransaction waiter = prepareDeletion();
+    appendAndClose("a");
+    loop.advanceTime(Duration.ofSeconds(crashes ? 10 : 57));
+    assertThat(countEarlierReservations(waiter)).isOne();
+
+    if (crashes) {
+      holder.client.node().crashNode();
+    }
+    loop.advanceTime(Duration.ofSeconds(3));
+
+    assertThat(countEarlierReservations(waiter)).isZero();
+  }
+
+  @Test
+  void letsAReservationThatDelaysAppendsPassEarlierTurns() {
+    cluster.startServer("server");
+    appendAndClose("a");
+    AsyncTransaction earlier = beginReader();
+    loop.awaitResult(earlier.reserveRewrites(READ_ROWS.predicate(), Duration.ofMinutes(1)));
+    RewriteJob job = prepareRewrite(openTable(), RewriteJob.Plan.createDeletion(READ_ROWS));
+    loop.awaitResult(job.transaction.reserveRows(READ_ROWS.predicate(), Duration.ofSeconds(10)));
+
+    CompletableFuture<Committed> deletion = job.commitBatch(createBatchId(), 0);
+    loop.advanceTime(Duration.ofSeconds(5));
+
+    assertThat(deletion).isCompleted();
   }
 
   @Test
@@ -230,6 +309,21 @@ class HoldTest extends ScenarioTest {
     cluster.startServer("server");
 
     assertThat(runWorkload(1, Duration.ofSeconds(4)).lostHoldCount).isEqualTo(4);
+  }
+
+  private AsyncTransaction prepareDeletion() {
+    return prepareRewrite(openTable(), RewriteJob.Plan.createDeletion(READ_ROWS)).transaction;
+  }
+
+  private void takeTurn(AsyncTransaction transaction, Duration timeout) {
+    loop.awaitResult(
+        transaction.takeTurn(
+            READ_ROWS.predicate(), Duration.ofMinutes(1), timeout, /* delaysGroups= */ true));
+  }
+
+  private int countEarlierReservations(AsyncTransaction transaction) {
+    assertFailure(transaction.commitWithoutBatchId(), CommitConflictException.class);
+    return transaction.getEarlierReservationCount();
   }
 
   private void assertDelaysUpsert(AsyncTransaction holder, CheckedTable sequencer) {
