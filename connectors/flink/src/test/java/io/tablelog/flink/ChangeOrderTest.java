@@ -159,6 +159,35 @@ class ChangeOrderTest extends KeyedTableFixture {
     assertThat(readRows(table)).hasSize(11).allMatch(row -> row.endsWith(", 199, null]"));
   }
 
+  /** The sink's forward edge requires the parallelism that Flink gives its input. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          STREAMING | SELECT id FROM ids
+          BATCH     | SELECT id FROM ids
+          STREAMING | SELECT id FROM ids WHERE id < 3 UNION ALL SELECT COUNT(*) / 3 * 3 FROM ids HAVING COUNT(*) = 4
+          BATCH     | SELECT COUNT(*) - 1 FROM ids UNION ALL SELECT id FROM ids WHERE id < 3
+          BATCH     | SELECT id FROM ids ORDER BY id LIMIT 4
+          """)
+  void upsertsFromSqlOperatorsOfAnyParallelism(String mode, String query) throws Exception {
+    Table ids =
+        catalog.createTable(
+            "keys", TableDefinition.parseText("id bigint").withPrimaryKey(List.of("id")));
+    TableEnvironment session =
+        createSession(
+            Map.of("execution.runtime-mode", mode, "table.exec.sink.require-on-conflict", "false"));
+    session.executeSql(
+        """
+        CREATE TEMPORARY TABLE ids (id BIGINT NOT NULL) WITH ('connector' = 'datagen', 'scan.parallelism' = '3',
+          'fields.id.kind' = 'sequence', 'fields.id.start' = '0', 'fields.id.end' = '3', 'number-of-rows' = '4')""");
+
+    session.executeSql("INSERT INTO keys " + query).await();
+
+    assertThat(readRows(ids)).containsExactlyInAnyOrder("[0]", "[1]", "[2]", "[3]");
+  }
+
   @Test
   void plansAMaterializerIfAJoinCanReorderAKey() {
     createKeyedTable("u");
