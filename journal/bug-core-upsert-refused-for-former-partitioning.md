@@ -6,6 +6,6 @@
 
 **Cause.** The file writer threw on the old read version of a prepared transaction, and that failure was final without a confirmation of the head.
 
-**Fix.** After such a failure the sequencer reads the head, and starts again if the definition has changed.
+**Fix.** After such a failure the sequencer reads the head, and starts again if the definition has changed. The script that found it built its batch before the alteration, which `ChangeBatchBuilder` now refuses, so a copy builds it for a table without the transform.
 
 **Test.** `SequencerTest.judgesABatchByThePartitioningOfTheHead`.

@@ -6,6 +6,6 @@
 
 **Cause.** `ShardedCommit` bypassed the writer's queue and the fencing of undecided batches, which is the only protection of generated batch ids.
 
-**Fix.** Every path now goes through `ChangeBatchCall`, which owns the writer's order, the fencing and the deadline. It costs one lease closure after a timeout. Statements do not fence: they are no batches of that writer, and an unknown outcome may take effect after them.
+**Fix.** Every path now goes through `ChangeBatchCall`, which owns the writer's order, the fencing and the deadline. It costs one lease closure after a timeout. A batch without an id can have no retry, so its lease is closed as soon as it times out, which protects later statements too. The error waits up to 5 s for that closure.
 
-**Test.** `BatchRulesTest.keepsATimedOutBatchFromOverwritingALaterShardedOne`.
+**Test.** `BatchRulesTest.keepsATimedOutBatchFromOverwritingALaterShardedOne` and `withdrawsATimedOutBatchWithoutAnId`.

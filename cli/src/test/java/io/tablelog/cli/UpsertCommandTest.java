@@ -138,7 +138,7 @@ class UpsertCommandTest {
     assertThat(runner.runFailure(2, "alter", "t", "--drop-column", "seen"))
         .contains("sequence column cannot be dropped");
     runner.runText("alter", "t", "--drop-column", "seen", "--drop-primary-key");
-    assertThat(runner.runJson("describe", "t").path("primaryKey")).isEmpty();
+    assertThat(runner.runJson("describe", "t").get("primary_key")).isEmpty();
   }
 
   @Test

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * follows the earlier calls of its writer, and no copy of theirs can commit after it.
  */
 final class ChangeBatchCall {
+  /** How long the report of a timeout waits for the closure of its lease, which then goes on. */
+  private static final Duration MAX_FENCE_WAIT = Duration.ofSeconds(5);
+
   private final TableSession session;
   private final SequencerRoute route;
   private final GroupedBatch member;
@@ -140,6 +143,15 @@ final class ChangeBatchCall {
   private CompletableFuture<BatchResult> confirmFailure(Throwable failure) {
     Throwable cause = Futures.unwrapFailure(failure);
     boolean hasOwnCopy = route.getUndecidedBatches().hasCopy(member.getBatch());
+    if (hasOwnCopy && member.getBatch().isGenerated() && isUndecided(cause)) {
+      // No retry can follow, and the copy must not overwrite the caller's next statement.
+      return CompletableFuture.anyOf(
+              fenceCopies(/* includesOwn= */ true),
+              session.getScheduler().completeAfter(MAX_FENCE_WAIT))
+          .handleAsync(
+              (unused, fenceFailure) -> cause, session.getScheduler().getCommitCallbackExecutor())
+          .thenCompose(CompletableFuture::failedFuture);
+    }
     // These refusals depend on the table's state, so a paused sequencer may decide otherwise later.
     boolean mayHaveOtherCopy =
         !member.getBatch().isGenerated()

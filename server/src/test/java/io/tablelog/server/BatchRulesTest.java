@@ -7,6 +7,7 @@ import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.CommitOutcomeUnknownException;
 import io.tablelog.client.Committed;
+import io.tablelog.client.LeaseInfo;
 import io.tablelog.client.PredecessorException;
 import io.tablelog.client.PreviousBatch;
 import io.tablelog.client.Table;
@@ -58,6 +59,29 @@ class BatchRulesTest extends SequencingFixture {
 
     waitForIdleSequencers(table);
     assertThat(readTags(table, 1)).containsExactly("newer");
+  }
+
+  @Test
+  void withdrawsATimedOutBatchWithoutAnId() throws Exception {
+    List<Node> nodes = startNodes(1);
+    Table table = openClient(nodes).createTable(TABLE, KEYED_DEFINITION);
+    KeyedTable writer = KeyedTable.of(openWithShortTimeout(nodes));
+    CompletableFuture<Committed> timedOut =
+        nodes
+            .get(0)
+            .stallAtUpload(
+                () ->
+                    CompletableFuture.supplyAsync(
+                        () -> writer.commitWithoutBatchId(createBatch("late"))));
+    assertThatThrownBy(timedOut::join).hasCauseInstanceOf(CommitOutcomeUnknownException.class);
+
+    // A saturated machine may close the lease only after the report.
+    waitUntil(
+        () -> table.getLeases().stream().noneMatch(lease -> lease.kind() == LeaseInfo.Kind.APPEND));
+    nodes.get(0).resumeUploads();
+
+    waitForIdleSequencers(table);
+    assertThat(readTags(table, 1)).isEmpty();
   }
 
   @Test
