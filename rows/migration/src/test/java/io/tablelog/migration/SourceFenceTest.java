@@ -49,8 +49,7 @@ class SourceFenceTest extends MigrationTestBase {
         .hasMessageContaining("adopted-by-tablelog");
     assertThatThrownBy(() -> fence.newScan().planFiles())
         .hasMessageContaining("adopted-by-tablelog");
-    assertThat(fence.locationProvider().newDataLocation("new.parquet"))
-        .startsWith("adopted-by-tablelog:");
+    assertThatThrownBy(fence::locationProvider).hasMessageContaining("AdoptedByTablelog");
     assertThatThrownBy(
             () ->
                 Migration.migrateTable(

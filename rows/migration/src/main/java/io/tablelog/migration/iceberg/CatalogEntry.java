@@ -2,6 +2,7 @@ package io.tablelog.migration.iceberg;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,6 +20,7 @@ import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.Catalog;
+import org.apache.iceberg.catalog.SessionCatalog;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.BadRequestException;
@@ -27,6 +29,9 @@ import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.exceptions.RESTException;
+import org.apache.iceberg.rest.HTTPClient;
+import org.apache.iceberg.rest.RESTSessionCatalog;
+import org.apache.iceberg.rest.RESTUtil;
 
 /**
  * A table of an Iceberg catalog. A rename fences it, because each commit names its table. A {@link
@@ -164,6 +169,7 @@ public record CatalogEntry(
     return failure instanceof ForbiddenException
         || failure instanceof BadRequestException
         || failure instanceof NoSuchNamespaceException
+        || failure instanceof NoSuchTableException
         || failure instanceof UnsupportedOperationException
         // Only its message has the status of a response that Iceberg's client has no type for.
         || (failure instanceof RESTException
@@ -223,12 +229,36 @@ public record CatalogEntry(
     }
     environment.forEach(
         (variable, value) -> settings.put(MetadataFileIo.ENVIRONMENT_PREFIX + variable, value));
-    Catalog catalog =
-        CatalogUtil.buildIcebergCatalog(properties.getOrDefault("name", "default"), settings, null);
-    try (Closeable unused = catalog instanceof Closeable closeable ? closeable : null) {
+    String catalogName = properties.getOrDefault("name", "default");
+    try (Closer closer = Closer.create()) {
+      Catalog catalog =
+          CatalogUtil.ICEBERG_CATALOG_TYPE_REST.equalsIgnoreCase(
+                  settings.get(CatalogUtil.ICEBERG_CATALOG_TYPE))
+              ? openRestCatalog(catalogName, settings, closer)
+              : CatalogUtil.buildIcebergCatalog(catalogName, settings, null);
+      if (catalog instanceof Closeable closeable) {
+        closer.register(closeable);
+      }
       return action.apply(catalog);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** A REST catalog's responses could replace the property that names the file access. */
+  private static Catalog openRestCatalog(
+      String catalogName, Map<String, String> settings, Closer closer) {
+    RESTSessionCatalog catalog =
+        closer.register(
+            new RESTSessionCatalog(
+                config ->
+                    HTTPClient.builder(config)
+                        .uri(config.get(CatalogProperties.URI))
+                        .withHeaders(RESTUtil.configHeaders(config))
+                        .build(),
+                (context, config) ->
+                    CatalogUtil.loadFileIO(MetadataFileIo.class.getName(), settings, null)));
+    catalog.initialize(catalogName, settings);
+    return catalog.asCatalog(SessionCatalog.SessionContext.createEmpty());
   }
 }

@@ -22,15 +22,19 @@ final class FenceTable {
   /** No file system has this scheme, which clients name in their errors. */
   private static final String LOCATION = "adopted-by-tablelog://fence/";
 
+  /** No client has this class. Some catalogs would refuse a data location outside the table's. */
+  private static final String LOCATION_PROVIDER = "AdoptedByTablelog";
+
   private FenceTable() {}
 
   static boolean isFenceTable(TableMetadata metadata) {
-    return LOCATION.equals(metadata.properties().get(TableProperties.WRITE_DATA_LOCATION));
+    return LOCATION_PROVIDER.equals(
+        metadata.properties().get(TableProperties.WRITE_LOCATION_PROVIDER_IMPL));
   }
 
   /**
-   * Idempotent. No data file can be written to the table's location, which a replacement keeps. A
-   * scan, and a commit of files that were written earlier, fail on its manifest list.
+   * Idempotent. A new data file fails on the location provider, which a replacement keeps. A scan,
+   * and a commit of files that were written earlier, fail on its manifest list.
    */
   static void createTable(Catalog catalog, TableIdentifier name) {
     Table table =
@@ -43,7 +47,7 @@ final class FenceTable {
                 PartitionSpec.unpartitioned(),
                 Map.of(
                     TableProperties.FORMAT_VERSION, "2",
-                    TableProperties.WRITE_DATA_LOCATION, LOCATION,
+                    TableProperties.WRITE_LOCATION_PROVIDER_IMPL, LOCATION_PROVIDER,
                     TableProperties.GC_ENABLED, "false"));
     TableOperations operations = ((HasTableOperations) table).operations();
     TableMetadata metadata = operations.current();
