@@ -3,7 +3,7 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
 import io.tablelog.core.cleanup.UnlistedSourceFiles;
 import io.tablelog.core.file.DataFile;
@@ -115,10 +115,21 @@ public final class ExternalStores implements AutoCloseable {
     return new UnlistedSourceFiles.Directory(getStore(child), key.substring(0, key.length() - 1));
   }
 
-  /** Deletes the files at the absolute {@code locations}, and ignores absent ones. */
+  /**
+   * Deletes the files at the absolute {@code locations}, and ignores absent ones. Hadoop's checksum
+   * of a local file goes with it, because it would keep a partition's directory.
+   */
   public CompletableFuture<Void> deleteFiles(List<String> locations) {
+    List<String> checksums =
+        locations.stream()
+            .filter(location -> location.startsWith("/"))
+            .map(location -> location.replaceFirst("/([^/]+)$", "/.$1.crc"))
+            .filter(location -> new File(location).isFile())
+            .toList();
     return CompletableFuture.allOf(
-        Multimaps.index(Lists.transform(locations, this::resolveForWrite), WritableFile::store)
+        Multimaps.index(
+                Iterables.transform(Iterables.concat(checksums, locations), this::resolveForWrite),
+                WritableFile::store)
             .asMap()
             .entrySet()
             .stream()

@@ -21,6 +21,7 @@ import io.tablelog.core.state.TableState;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +35,7 @@ import java.util.regex.Pattern;
  * may hold deleted rows, or belong to someone else, so only the operator can delete them.
  */
 public final class UnlistedSourceFiles {
-  /** Hadoop's checksum of a local file holds no values. */
+  /** The content of Hadoop's checksum of a local file holds no values. */
   private static final Pattern CHECKSUM_KEY = Pattern.compile("(.*/)?\\.[^/]*\\.crc");
 
   /** The objects whose keys in {@code store} start with {@code prefix}. */
@@ -46,6 +47,8 @@ public final class UnlistedSourceFiles {
 
   /** A collision can only hide an unlisted object, and never names a listed one. */
   private final ImmutableLongArray.Builder listedHashes = ImmutableLongArray.builder();
+
+  private final Set<String> listedDirectories = new HashSet<>();
 
   private UnlistedSourceFiles(
       TableEngine engine, TableState head, UnaryOperator<String> resolveLinks) {
@@ -116,8 +119,9 @@ public final class UnlistedSourceFiles {
         objects -> {
           for (ObjectInfo object : objects) {
             String location = rootPrefix + object.key().substring(directory.prefix().length());
-            if (object.byteCount() > 0
-                && !CHECKSUM_KEY.matcher(object.key()).matches()
+            boolean hasContent =
+                object.byteCount() > 0 && !CHECKSUM_KEY.matcher(object.key()).matches();
+            if ((hasContent || namesUnlistedPartition(location, rootPrefix, listedHashes))
                 && !guardLocations.contains(location)
                 && !(containsWarehouse && location.startsWith(warehouseLocation))
                 && Arrays.binarySearch(listedHashes, hashPath(location)) < 0) {
@@ -125,6 +129,19 @@ public final class UnlistedSourceFiles {
             }
           }
         });
+  }
+
+  /**
+   * The name of a directory such as {@code customer=ann} is a value, even above an empty object.
+   */
+  private boolean namesUnlistedPartition(String location, String rootPrefix, long[] listedHashes) {
+    String directory = getDirectory(location.replace("_$folder$", "/"));
+    return directory.indexOf('=', rootPrefix.length()) >= 0
+        && Arrays.binarySearch(listedHashes, hashPath(directory)) < 0;
+  }
+
+  private static String getDirectory(String location) {
+    return location.substring(0, Math.max(0, location.lastIndexOf('/')));
   }
 
   /** A retained version lists a file if the head does, or if a retained entry has removed it. */
@@ -188,6 +205,11 @@ public final class UnlistedSourceFiles {
   private synchronized void addFile(DataFile file) {
     if (file.findUpload() == null) {
       listedHashes.add(hashPath(file.getPhysicalPath()));
+      String directory = getDirectory(file.getPhysicalPath());
+      while (directory.contains("=") && listedDirectories.add(directory)) {
+        listedHashes.add(hashPath(directory));
+        directory = getDirectory(directory);
+      }
     }
   }
 

@@ -126,6 +126,29 @@ class SourceErasureTest extends MigrationTestBase {
   }
 
   @Test
+  void leavesNoKeyWithTheValueOfAnErasedPartition() throws Exception {
+    TestSource source = createSource("delta");
+    for (int part : List.of(1, 2, 3)) {
+      Path partition = Files.createDirectory(source.root.resolve("part=" + part));
+      Files.writeString(partition.resolve(".0.parquet.crc"), "checksum");
+      if (part < 3) {
+        ModelFile file = source.writeFile(part, 1);
+        Path path = Files.move(file.path(), partition.resolve("0.parquet"));
+        source.replaceFiles(
+            List.of(new ModelFile(path, part, file.firstId(), 1, file.deleted())), List.of());
+      }
+    }
+    migrateSource(source);
+    adoptSource(source);
+    deletePartition(1);
+
+    assertThat(purgeTable().complete()).isFalse();
+
+    assertThat(source.root.resolve("part=1")).doesNotExist();
+    assertThat(listSourceFiles()).containsExactly(source.root.resolve("part=3/.0.parquet.crc"));
+  }
+
+  @Test
   void namesNoFileThatARestoreOrAnUndropCanAddAgain() throws IOException {
     TestSource source = createSource("delta");
     Path removed = source.appendFile(1).path();
