@@ -10,6 +10,7 @@ import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.jobs.importing.ImportMode;
 import io.tablelog.migration.TestSource.ModelFile;
+import io.tablelog.testing.KnownBugs;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -189,6 +190,9 @@ class ConversionTest extends MigrationTestBase {
     assertThat(
             migrateSource(source, source.createOptions().setInspectsSample(true)).addedFileCount())
         .isEqualTo(257);
+    List<List<Object>> rows = TestSource.readRows(loadTable(), Predicates.alwaysTrue());
+    KnownBugs.expectFailure(
+        "migration-unsampled-file", () -> assertThat(rows).containsOnly(List.of(0L, 1)));
   }
 
   @Test

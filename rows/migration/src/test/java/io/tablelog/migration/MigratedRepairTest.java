@@ -1,15 +1,18 @@
 package io.tablelog.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tablelog.client.Catalog;
 import io.tablelog.maintenance.TableRepair;
+import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
@@ -31,6 +34,31 @@ class MigratedRepairTest extends MigrationTestBase {
     adoptSource(source);
     deletePartition(2);
     source.files = source.files.stream().filter(file -> file.part() != 2).toList();
+    deleteBaselineAndCheckpoints();
+
+    assertThat(new TableRepair(catalog, NAME).runRepair().filesWithoutStatisticsCount()).isZero();
+
+    source.assertSameRows(loadTable());
+  }
+
+  @Test
+  void rebuildsALostBaselineFromFilesWithTheSourcesStatistics() throws Exception {
+    TestSource source = createSource("delta");
+    source.appendFile(1);
+    source.appendFile(2);
+    migrateSource(source, source.createOptions().setInspectsSample(true));
+    adoptSource(source);
+    deletePartition(2);
+    deleteBaselineAndCheckpoints();
+
+    KnownBugs.expectFailure(
+        "repair-misses-files-with-source-statistics",
+        () ->
+            assertThatCode(() -> new TableRepair(catalog, NAME).runRepair())
+                .doesNotThrowAnyException());
+  }
+
+  private void deleteBaselineAndCheckpoints() throws IOException {
     loadTable().runCleanup(ERASURE);
     Path root = Path.of(loadTable().getLocation());
     catalog.close();
@@ -38,9 +66,5 @@ class MigratedRepairTest extends MigrationTestBase {
       MoreFiles.deleteRecursively(root.resolve(name), RecursiveDeleteOption.ALLOW_INSECURE);
     }
     catalog = Catalog.openWarehouse(directory.resolve("warehouse").toString());
-
-    assertThat(new TableRepair(catalog, NAME).runRepair().filesWithoutStatisticsCount()).isZero();
-
-    source.assertSameRows(loadTable());
   }
 }

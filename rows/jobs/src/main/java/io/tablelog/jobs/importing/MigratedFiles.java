@@ -78,9 +78,7 @@ public final class MigratedFiles {
               ? values.readFirstValue(column)
               : HivePaths.parseValue(
                   column, getDirectoryText(values.definition(), column, key), timeZone);
-      partition =
-          partition.appendValue(
-              field, value == null ? null : ValueChecks.applyTransform(field, value));
+      partition = partition.appendValue(field, value == null ? null : field.applyTransform(value));
     }
     return partition;
   }

@@ -54,7 +54,7 @@ public record ValueChecks(
           column,
           value ->
               checkArgument(
-                  Objects.equals(value == null ? null : applyTransform(field, value), expected),
+                  Objects.equals(value == null ? null : field.applyTransform(value), expected),
                   "column '%s' has a value outside the file's partition %s; rewrite the file in the source",
                   column.name(),
                   field.formatTerm(definition.getSchema())));
@@ -132,12 +132,8 @@ public record ValueChecks(
         && lower != null
         && upper != null
         && (!field.transform().isBucket() || lower.equals(upper))
-        && expected.equals(applyTransform(field, lower))
-        && expected.equals(applyTransform(field, upper));
-  }
-
-  static Value applyTransform(PartitionField field, Value value) {
-    return field.isIdentity() ? value : field.applyTransform(value);
+        && expected.equals(field.applyTransform(lower))
+        && expected.equals(field.applyTransform(upper));
   }
 
   Optional<ParquetField> findStoredColumn(Field column) {
