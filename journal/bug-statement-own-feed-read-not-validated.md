@@ -6,7 +6,7 @@
 
 **Cause.** `PlanInputs` recorded no read for a feed, and a rerun kept the feed's end.
 
-**Fix.** A feed without an end is a read of the whole table at its last version, and each attempt extends it to the version that it reads. A feed with an end is immutable, and stays unvalidated.
+**Fix.** A feed without an end is a read of the whole table at its last version, and each attempt extends it to the version that it reads. A DataFrame's feed has a fixed end, so a later commit refuses the statement. A feed with an end is immutable, and stays unvalidated.
 
 **Cost.** Such a statement conflicts with every concurrent commit.
 

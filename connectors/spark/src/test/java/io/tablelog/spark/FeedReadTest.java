@@ -3,6 +3,8 @@ package io.tablelog.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -11,6 +13,10 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class FeedReadTest extends StreamFixture {
   private static final String APPEND = "INSERT INTO input VALUES (4, 'd')";
+  private static final String INLINE_FEED =
+      "input WITH (readChangeFeed = 'true', startingVersion = 0)";
+  private static final String DELETE =
+      "DELETE FROM input WHERE id NOT IN (SELECT run_hook(id) FROM %s WHERE id > 1)";
 
   @BeforeEach
   void defineFeeds() {
@@ -30,22 +36,32 @@ class FeedReadTest extends StreamFixture {
   }
 
   @Test
-  void endsAFeedAtTheVersionOfItsTable() {
+  void endsTheFeedOfAQueryAtTheVersionOfItsTable() {
+    Dataset<Row> query = spark.sql("SELECT id FROM input EXCEPT SELECT id FROM " + INLINE_FEED);
     runSql(APPEND);
 
-    assertThat(queryRows("SELECT id FROM input EXCEPT SELECT id FROM feed")).isEmpty();
-    assertThat(queryRows("SELECT id FROM input EXCEPT SELECT id FROM closed_feed"))
-        .containsExactly("4");
-    assertThat(queryRows("SELECT count(*) FROM feed")).containsExactly("3");
+    assertThat(formatRows(query)).isEmpty();
+    assertThat(queryRows("SELECT id FROM input EXCEPT SELECT id FROM feed")).containsExactly("4");
   }
 
   @Test
   void keepsARowThatIsAppendedDuringADelete() {
     registerHook(runConcurrently(APPEND));
 
-    runSql("DELETE FROM input WHERE id NOT IN (SELECT run_hook(id) FROM feed WHERE id > 1)");
+    runSql(DELETE.formatted(INLINE_FEED));
 
     assertThat(queryRows("SELECT id FROM input")).containsExactlyInAnyOrder("2", "3", "4");
+  }
+
+  @Test
+  void refusesADeleteByAnOutdatedDataFrameUnlessItHasAnEnd() {
+    registerHook(runConcurrently(APPEND));
+    assertThatThrownBy(() -> runSql(DELETE.formatted("feed")))
+        .hasStackTraceContaining("set its ending-version");
+    assertThat(queryRows("SELECT id FROM input")).containsExactlyInAnyOrder("1", "2", "3", "4");
+
+    runSql(DELETE.formatted("closed_feed"));
+    assertThat(queryRows("SELECT id FROM input")).containsExactlyInAnyOrder("2", "3");
   }
 
   @Test

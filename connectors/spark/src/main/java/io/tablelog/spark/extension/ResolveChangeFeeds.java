@@ -6,6 +6,7 @@ import io.tablelog.spark.read.FeedTable;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
 import java.util.Optional;
+import org.apache.spark.sql.catalyst.analysis.AnalysisContext;
 import org.apache.spark.sql.catalyst.analysis.EliminateSubqueryAliases;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
@@ -33,9 +34,19 @@ final class ResolveChangeFeeds extends Rule<LogicalPlan> {
     if (!plan.collectWithSubqueries(isFeed).contains(true)) {
       return plan;
     }
+    // The text of a view is resolved separately, but again in each statement.
+    boolean isPartOfStatement =
+        AnalysisContext.get().nestedViewDepth() > 0
+            || plan.collectWithSubqueries(
+                        PartialFunction.fromFunction(node -> node.children().isEmpty()))
+                    .count(Boolean.TRUE::equals)
+                > 1;
     return plan.transformUpWithSubqueries(
         PartialFunction.fromFunction(
-            node -> findFeedOptions(node).map(options -> resolveFeed(node, options)).orElse(node)));
+            node ->
+                findFeedOptions(node)
+                    .map(options -> resolveFeed(node, options, isPartOfStatement))
+                    .orElse(node)));
   }
 
   /** A read by name is unresolved here, and one through {@code format("tablelog")} is resolved. */
@@ -68,9 +79,10 @@ final class ResolveChangeFeeds extends Rule<LogicalPlan> {
         : Optional.empty();
   }
 
-  private static LogicalPlan resolveFeed(LogicalPlan node, CaseInsensitiveStringMap options) {
+  private static LogicalPlan resolveFeed(
+      LogicalPlan node, CaseInsensitiveStringMap options, boolean isPartOfStatement) {
     if (!(node instanceof UnresolvedRelation unresolved)) {
-      return replaceTable(node, options);
+      return replaceTable(node, options, isPartOfStatement);
     }
     // A separate analysis, because Spark gives all references to a table the options of the first.
     LogicalPlan resolved =
@@ -90,15 +102,19 @@ final class ResolveChangeFeeds extends Rule<LogicalPlan> {
         !options.containsKey("path"), "Name the table of a change feed or set its path, not both");
     return resolved.transformUp(
         PartialFunction.fromFunction(
-            child -> findVersion(child).isPresent() ? replaceTable(child, options) : child));
+            child ->
+                findVersion(child).isPresent()
+                    ? replaceTable(child, options, isPartOfStatement)
+                    : child));
   }
 
-  private static LogicalPlan replaceTable(LogicalPlan relation, CaseInsensitiveStringMap options) {
+  private static LogicalPlan replaceTable(
+      LogicalPlan relation, CaseInsensitiveStringMap options, boolean isPartOfStatement) {
     TableVersion head = findVersion(relation).orElseThrow();
     if (!relation.isStreaming()) {
       // Without a catalog, Spark does not load the table again before it runs the query.
       return DataSourceV2Relation.create(
-          FeedTable.createForBatch(head, options),
+          FeedTable.createForBatch(head, options, isPartOfStatement),
           Option.empty(),
           Option.empty(),
           options,

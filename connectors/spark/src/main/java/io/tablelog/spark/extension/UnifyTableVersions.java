@@ -52,7 +52,7 @@ final class UnifyTableVersions extends Rule<LogicalPlan> {
   }
 
   private static boolean isFeed(DataSourceV2Relation relation) {
-    return FeedTable.findHeadVersion(relation).isPresent();
+    return FeedTable.followsTable(relation);
   }
 
   private static TableVersion getVersion(DataSourceV2Relation relation) {

@@ -51,12 +51,16 @@ public final class FeedTable implements SupportsRead {
   private final @Nullable FeedRange range;
   private final StructType schema;
 
-  private FeedTable(TableVersion version, @Nullable FeedRange range) {
+  /** False for a DataFrame of the feed alone, whose end is fixed when it is defined. */
+  private final boolean isPartOfStatement;
+
+  private FeedTable(TableVersion version, @Nullable FeedRange range, boolean isPartOfStatement) {
     checkArgument(
         !version.timeTravel(),
         "The change feed cannot be combined with time travel; use ending-version or ending-timestamp");
     this.version = version;
     this.range = range;
+    this.isPartOfStatement = isPartOfStatement;
     List<Field> columns = ChangeFeed.listDataColumns(version.getSchema());
     ChangeFeed.checkColumnNames(columns);
     schema =
@@ -75,14 +79,15 @@ public final class FeedTable implements SupportsRead {
   }
 
   public static FeedTable createForStream(TableVersion head) {
-    return new FeedTable(head, null);
+    return new FeedTable(head, null, /* isPartOfStatement= */ false);
   }
 
-  public static FeedTable createForBatch(TableVersion head, CaseInsensitiveStringMap options) {
+  public static FeedTable createForBatch(
+      TableVersion head, CaseInsensitiveStringMap options, boolean isPartOfStatement) {
     FeedRange range =
         callInterruptibly(
             () -> FeedRange.resolveOptions(head.table(), options.asCaseSensitiveMap()));
-    return new FeedTable(head.withSnapshot(range.end()), range);
+    return new FeedTable(head.withSnapshot(range.end()), range, isPartOfStatement);
   }
 
   /**
@@ -98,10 +103,13 @@ public final class FeedTable implements SupportsRead {
         : Optional.empty();
   }
 
-  /**
-   * Extends {@code relation}, which has a {@link #findHeadVersion}, to {@code end} if that is
-   * later.
-   */
+  /** Returns whether {@code node} is a feed that ends where its statement reads the table. */
+  public static boolean followsTable(LogicalPlan node) {
+    return findHeadVersion(node).isPresent()
+        && ((FeedTable) ((DataSourceV2Relation) node).table()).isPartOfStatement;
+  }
+
+  /** Extends {@code relation}, which {@link #followsTable}, to {@code end} if that is later. */
   public static LogicalPlan extendRelation(DataSourceV2Relation relation, Snapshot end) {
     FeedTable feed = (FeedTable) relation.table();
     FeedRange commits = requireNonNull(feed.range);
@@ -117,7 +125,8 @@ public final class FeedTable implements SupportsRead {
     return relation.copy(
         new FeedTable(
             feed.version.withSnapshot(ownEnd),
-            new FeedRange(commits.table(), commits.afterVersion(), ownEnd, /* endsAtHead= */ true)),
+            new FeedRange(commits.table(), commits.afterVersion(), ownEnd, /* endsAtHead= */ true),
+            /* isPartOfStatement= */ true),
         relation.output(),
         relation.catalog(),
         relation.identifier(),

@@ -6,6 +6,7 @@ import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
@@ -221,7 +222,10 @@ public final class StatementRunner implements StatementFactory {
 
   private LogicalPlan pinRelation(LogicalPlan node, Snapshot snapshot) {
     if (FeedTable.findHeadVersion(node).filter(end -> end.readsHeadOf(target)).isPresent()) {
-      return FeedTable.extendRelation((DataSourceV2Relation) node, snapshot);
+      if (FeedTable.followsTable(node)) {
+        return FeedTable.extendRelation((DataSourceV2Relation) node, snapshot);
+      }
+      checkUnchangedSince(FeedTable.findHeadVersion(node).orElseThrow(), snapshot);
     }
     if (node instanceof DataSourceV2Relation relation
         && relation.table() instanceof VersionedTable table) {
@@ -230,6 +234,20 @@ public final class StatementRunner implements StatementFactory {
           relation, version.readsHeadOf(target) ? version.withSnapshot(snapshot) : version);
     }
     return node;
+  }
+
+  private void checkUnchangedSince(TableVersion feedEnd, Snapshot snapshot) {
+    ReadSet feedReads = ReadSet.createEmpty(target.withSnapshot(snapshot));
+    feedReads.addRead(feedEnd, Predicates.alwaysTrue());
+    try {
+      ReadSet.createEmpty(target).addUnchangedReads(feedReads);
+    } catch (CommitConflictException conflict) {
+      throw new CommitConflictException(
+          conflict.getMessage()
+              + ". The statement reads a change feed of its target that was defined before that commit. Define it again, or set its ending-version to ignore later commits",
+          conflict.getConflictingVersion(),
+          conflict.getConflictingFiles());
+    }
   }
 
   /** Spark no longer recognizes a cached plan once the current time in it has been substituted. */

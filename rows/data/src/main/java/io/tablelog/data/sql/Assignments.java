@@ -36,7 +36,8 @@ public record Assignments(Map<Field, String> expressions, Set<Field> columns) {
           checkArgument(
               !assignments.containsKey(field), "Column '%s' is assigned twice", field.name());
           try {
-            JsonNode tree = SqlParser.parseCondition(session, schema, text);
+            FileHeaders headers = new FileHeaders();
+            JsonNode tree = SqlParser.parseCondition(session, text, headers);
             Condition.checkDependsOnlyOnRow(session, tree, false);
             columns.addAll(new ColumnUsage(tree).findUsedColumns(schema));
             // The newline ends a trailing comment.
@@ -51,6 +52,7 @@ public record Assignments(Map<Field, String> expressions, Set<Field> columns) {
             // add some.
             session.describeQuery(
                 "SELECT 1 FROM (%s) WHERE %s IS NULL".formatted(Sql.selectNoRows(schema), sql));
+            headers.checkNames(schema, tree);
             assignments.put(field, sql);
           } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(

@@ -32,7 +32,9 @@ public record Condition(String sql, Predicate superset, Predicate subset, List<F
    */
   public static Condition parseText(
       Session session, Schema schema, String text, SqlDialect dialect) {
-    JsonNode tree = SqlParser.parseCondition(session, schema, text);
+    FileHeaders headers = new FileHeaders();
+    JsonNode parsed = SqlParser.parseCondition(session, text, headers);
+    JsonNode tree = parsed;
     List<Field> columns = new ColumnUsage(tree).findUsedColumns(schema);
     checkDependsOnlyOnRow(session, tree, false);
 
@@ -51,6 +53,7 @@ public record Condition(String sql, Predicate superset, Predicate subset, List<F
         "Condition '%s' has type %s, expected BOOLEAN",
         text,
         types.values());
+    headers.checkNames(schema, parsed);
 
     ConstantEvaluator constants =
         new ConstantEvaluator(

@@ -7,12 +7,9 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tablelog.core.schema.Schema;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.staging.SubqueryFiles;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 
 /** Converts between SQL and the JSON syntax tree of DuckDB's parser. */
 final class SqlParser {
@@ -77,23 +74,18 @@ final class SqlParser {
    * Returns the expression tree of a condition, which must not continue with other clauses. Loads
    * the files that its subqueries name into {@code session}.
    */
-  static JsonNode parseCondition(Session session, Schema schema, String condition) {
+  static JsonNode parseCondition(Session session, String condition, FileHeaders headers) {
     ObjectNode select = parseSelect(session, "SELECT 1 WHERE " + condition);
     JsonNode expression = select.path("where_clause");
     checkArgument(
         select.putNull("where_clause").equals(parseSelect(session, "SELECT 1")),
         "Invalid SQL: '%s' is more than a condition",
         condition);
-    Set<String> knownNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    schema.getFields().forEach(field -> knownNames.add(field.name()));
-    expression
-        .findValues("column_names")
-        .forEach(names -> names.forEach(name -> knownNames.add(name.asText())));
-    loadFiles(session, expression, knownNames);
+    loadFiles(session, expression, headers);
     return expression;
   }
 
-  private static void loadFiles(Session session, JsonNode node, Set<String> knownNames) {
+  private static void loadFiles(Session session, JsonNode node, FileHeaders headers) {
     ReadOnlyRules.findFileReader(node)
         .ifPresent(
             name -> {
@@ -101,9 +93,10 @@ final class SqlParser {
                   node.at("/qualified_name/path").size() == 1 && node.has("table_name"),
                   "A statement cannot read files through '%s'; name a CSV or Parquet file in quotes, as in FROM 'keys.csv'",
                   name);
-              SubqueryFiles.loadFile(session, name, knownNames);
+              SubqueryFiles.loadFile(session, name)
+                  .ifPresent(header -> headers.addHeader(name, header));
             });
-    node.forEach(child -> loadFiles(session, child, knownNames));
+    node.forEach(child -> loadFiles(session, child, headers));
   }
 
   /** Returns the comma-separated SQL of {@code expressions}. */

@@ -1,17 +1,17 @@
 package io.tablelog.data.staging;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static io.tablelog.data.engine.Sql.quoteName;
 import static io.tablelog.data.engine.Sql.quoteText;
 
 import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.Schema;
 import io.tablelog.data.engine.Session;
 import io.tablelog.data.engine.Sql;
 import io.tablelog.data.input.Input;
 import io.tablelog.data.input.SourceInputs;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 
 /** Reads the files that a statement's subqueries name, once and by the rules for all input. */
 public final class SubqueryFiles {
@@ -22,35 +22,32 @@ public final class SubqueryFiles {
 
   /**
    * Copies the file, and creates a view of the same name, which DuckDB then prefers to the file. A
-   * table would also have the pseudo-column {@code rowid}.
-   *
-   * @param knownNames the columns of the table and of the statement, of which a CSV header needs
-   *     one
+   * table would also have the pseudo-column {@code rowid}. Returns the columns of a text file that
+   * it has not copied before.
    */
-  public static void loadFile(Session session, String name, Set<String> knownNames) {
+  public static Optional<Schema> loadFile(Session session, String name) {
     String tableName = name + " copy";
     if (!session
         .queryTexts("SELECT 1 FROM duckdb_tables() WHERE table_name = " + quoteText(tableName))
         .isEmpty()) {
-      return;
+      return Optional.empty();
     }
     String create = "CREATE TEMP TABLE " + quoteName(tableName) + " AS ";
+    Optional<Schema> header = Optional.empty();
     if (SourceInputs.openWithoutSchema(Path.of(name)) instanceof Input.Rows rows) {
-      checkArgument(
-          rows.schema().getFields().stream().anyMatch(field -> knownNames.contains(field.name())),
-          "The first line of %s may be data, because it names no column of the table or the statement. Give the file a header, and select its columns by name",
-          name);
       StagingTable text = new StagingTable(session, rows.schema());
       var unused = text.appendRows(rows, /* allowsOmissions= */ false);
       String columns =
           Sql.joinItems(rows.schema().getFields(), field -> convertColumn(session, text, field));
       session.executeSql(create + "SELECT " + columns + " " + text.selectRows());
       text.dropTable();
+      header = Optional.of(rows.schema());
     } else {
       session.executeSql(create + ParquetLayout.selectStoredColumns(Path.of(name)));
     }
     session.executeSql(
         "CREATE TEMP VIEW %s AS FROM %s".formatted(quoteName(name), quoteName(tableName)));
+    return header;
   }
 
   /**
