@@ -57,6 +57,41 @@ class ChangedRowsCommandTest {
   }
 
   @Test
+  void refusesAStartThatADroppedTableOfTheNameMayHaveHad() throws IOException {
+    createTableWithRows("rebuilt", 3);
+    runner.runText("drop", "t");
+    runner.runText("rename", "rebuilt", "t");
+
+    assertThat(runner.runFailure(2, "changes", "t", "--from=2", "--rows"))
+        .contains("up to version 2", "rebuilt/");
+    assertThat(runner.runFailure(2, "changes", "t", "--from=1")).contains("rebuilt/");
+    assertThat(runner.runJson("changes", "t", "--from=0", "--rows")).hasSize(3);
+    assertThat(runner.runJson("changes", "t", "--from=3", "--rows")).hasSize(1);
+    assertThat(runner.runJson("changes", "rebuilt/", "--from=2", "--rows")).hasSize(2);
+  }
+
+  @Test
+  void refusesAStartThatARenamedTableOfTheNameMayHaveHad() throws IOException {
+    createTableWithRows("second", 3);
+    runner.runText("rename", "second", "events");
+    assertThat(runner.runJson("changes", "events", "--from=1", "--rows")).hasSize(3);
+    runner.runText("rename", "events", "archived");
+    createTableWithRows("events", 6);
+
+    assertThat(runner.runFailure(2, "changes", "events", "--from=5")).contains("up to version 5");
+    assertThat(runner.runJson("changes", "events", "--from=6", "--rows")).hasSize(1);
+    assertThat(runner.runJson("changes", "archived", "--from=1", "--rows")).hasSize(3);
+  }
+
+  private void createTableWithRows(String name, int commitCount) throws IOException {
+    runner.runText("create", name, "--schema=id int");
+    Path rows = Files.writeString(directory.resolve("id.csv"), "id\n1\n");
+    for (int index = 0; index < commitCount; index++) {
+      runner.runText("append", name, rows.toString(), "--no-batch-id");
+    }
+  }
+
+  @Test
   void refusesFilterAndAmbiguousColumn() {
     assertThat(runner.runFailure(2, "changes", "t", "--from=0", "--rows", "--where=id = 1"))
         .contains("cannot be used with --rows");

@@ -147,7 +147,22 @@ record CatalogClient(AsyncCatalog catalog, CatalogLog log, TableService service)
   }
 
   CompletableFuture<List<String>> listTables() {
-    CompletableFuture<CatalogState> state = readStateIfAllowed();
+    return listEntries(readStateIfAllowed()).thenApply(NameResolver::listTableNames);
+  }
+
+  CompletableFuture<List<DroppedTable>> listDroppedTables() {
+    return listEntries(readState())
+        .thenApply(
+            entries ->
+                entries.stream()
+                    .filter(DirectoryEntry::getIsDropped)
+                    .map(entry -> new DroppedTable(entry.getName(), entry.getDirectory()))
+                    .toList());
+  }
+
+  /** Yields the current entries whose names the caller may read. */
+  private CompletableFuture<List<DirectoryEntry>> listEntries(
+      CompletableFuture<CatalogState> state) {
     CompletableFuture<Optional<Caller>> caller = findCaller();
     // The state comes first, because its entries let the store list the directories concurrently.
     return state.thenCompose(
@@ -156,33 +171,25 @@ record CatalogClient(AsyncCatalog catalog, CatalogLog log, TableService service)
                 .listTableDirectories()
                 .thenCompose(
                     directories ->
-                        caller.thenCompose(
-                            rights ->
-                                // A server of an earlier release reveals the caller's rights only
-                                // for each table.
-                                createResolver()
-                                    .listTables(
-                                        rights.isPresent() ? known : CatalogState.EMPTY,
-                                        rights.isPresent()
-                                            ? directories
-                                            : directories.stream()
-                                                .filter(TableNames::isValid)
-                                                .toList(),
-                                        CatalogClient::isListedAfter)
-                                    .thenApply(names -> filterReadable(names, rights)))));
+                        caller.thenCompose(rights -> listEntries(known, directories, rights))));
   }
 
-  CompletableFuture<List<DroppedTable>> listDroppedTables() {
-    return readState()
-        .thenCombine(
-            findCaller(),
-            (state, caller) ->
-                state.listEntries().stream()
-                    .filter(DirectoryEntry::getIsDropped)
+  private CompletableFuture<List<DirectoryEntry>> listEntries(
+      CatalogState state, List<String> directories, Optional<Caller> caller) {
+    // A server of an earlier release reveals the caller's rights only for each table.
+    return createResolver()
+        .listEntries(
+            caller.isPresent() ? state : CatalogState.EMPTY,
+            caller.isPresent()
+                ? directories
+                : directories.stream().filter(TableNames::isValid).toList(),
+            CatalogClient::isListedAfter)
+        .thenApply(
+            entries ->
+                entries.stream()
                     .filter(
                         entry ->
                             caller.orElse(Caller.ANONYMOUS).hasRight(entry.getName(), Right.READ))
-                    .map(entry -> new DroppedTable(entry.getName(), entry.getDirectory()))
                     .toList());
   }
 

@@ -1,6 +1,5 @@
 package io.tablelog.client;
 
-import io.tablelog.core.catalog.CatalogLog;
 import io.tablelog.core.catalog.CatalogState;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
@@ -39,13 +38,10 @@ final class DirectModeGuard {
     return lastCheck;
   }
 
-  /**
-   * Yields the listed servers, or none for a storage role without the right to read the list, which
-   * may still use its own tables. Any other failure must fail the request of a client with a token.
-   */
+  /** Yields the listed servers. A failure, even a denial, must fail a request that has a token. */
   static CompletableFuture<List<String>> readRequiredAddresses(AsyncCatalog catalog) {
     return catalog
-        .retryDuringOutage(() -> CatalogLog.ignoreDenial(catalog.getCatalogLog().readState()))
+        .retryDuringOutage(() -> catalog.getCatalogLog().readState())
         .thenApply(CatalogState::getServerAddresses)
         .exceptionally(
             wrapped -> {
@@ -54,7 +50,7 @@ final class DirectModeGuard {
                   failure instanceof TableUnavailableException
                       ? ServiceException.Code.STORAGE_UNAVAILABLE
                       : ServiceException.Code.INTERNAL,
-                  "Cannot read the list of the servers that check this client's token: %s. To do without it, set TABLELOG_SERVERS or the client's servers to their addresses, or to none for direct mode"
+                  "Cannot read the list of the servers that check this client's token: %s. The storage role must read and list the warehouse's catalog.log/. To do without it, set TABLELOG_SERVERS or the client's servers to their addresses, or to none for direct mode"
                       .formatted(failure.getMessage()),
                   failure);
             });

@@ -1,13 +1,15 @@
 package io.tablelog.client;
 
+import io.tablelog.core.catalog.NameSuccession;
 import io.tablelog.core.log.LogCache;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.TimeSearch;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Reads what a table's log says about the dropped tables before it. Not part of the public API. */
+/** Finds the tables that had a table's directory or name before it. Not part of the public API. */
 public final class TablePredecessors {
   private TablePredecessors() {}
 
@@ -35,6 +37,31 @@ public final class TablePredecessors {
     long version =
         sequence == 0 ? 0 : readLog(table, log -> log.readFile(sequence)).body().getVersion();
     return 0 < version && version < creation.version() - 1;
+  }
+
+  /**
+   * Returns why a reader that knows only the name of {@code table} cannot continue after {@code
+   * afterVersion}, if a table in another directory may have had that name and that version.
+   */
+  public static Optional<String> findStartRefusal(Table table, long afterVersion) {
+    long lastVersion = afterVersion <= 0 ? 0 : findPredecessorVersion(table);
+    if (afterVersion <= 0 || afterVersion > lastVersion) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "Version %d may belong to another table, which had the name %s %s"
+            .formatted(
+                afterVersion,
+                table.getName(),
+                lastVersion == NameSuccession.UNKNOWN_VERSION
+                    ? "up to a version that is unknown until `tablelog upgrade-warehouse` has run"
+                    : "up to version " + lastVersion));
+  }
+
+  private static long findPredecessorVersion(Table table) {
+    CatalogClient client = table.getCatalog().getAsync().createClient();
+    return NameSuccession.findPredecessorVersion(
+        Blocking.awaitResult(client.readStateIfAllowed()), table.getDirectory(), table.getName());
   }
 
   private static <T> T readLog(Table table, Function<LogReader, CompletableFuture<T>> read) {

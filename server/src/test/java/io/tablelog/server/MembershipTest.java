@@ -11,6 +11,7 @@ import io.tablelog.client.Table;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.routing.ServerRanking;
 import io.tablelog.server.access.TlsFiles;
+import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -193,21 +194,24 @@ class MembershipTest extends ServerFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void commitsDirectlyWithATokenButWithoutTheRightToReadTheList(boolean hasCaFile)
+  void requiresDeclaredServersWithATokenButWithoutTheRightToReadTheList(boolean hasCaFile)
       throws IOException {
     closeLater(configureClient().build()).createTable(TABLE, DEFINITION);
-    CatalogBuilder client =
-        configureClient()
-            .setToken("secret")
-            .setObjectStore(
-                injectFailure(
-                    (method, key) -> key.startsWith("catalog.log"),
-                    new StorageException("HTTP 403 AccessDenied", false)));
+    ObjectStore role =
+        injectFailure(
+            (method, key) -> key.startsWith("catalog.log"),
+            new StorageException("GET failed", "HTTP 403 AccessDenied", false, null));
+    CatalogBuilder client = configureClient().setToken("secret").setObjectStore(role);
     if (hasCaFile) {
       client.setTrustedCertificates(writeCertificate("trusted").certificateChain());
     }
 
-    assertThat(appendAndGetCommitter(client)).isEqualTo(DIRECT);
+    assertThatThrownBy(() -> appendAndGetCommitter(client))
+        .hasMessageContainingAll("catalog.log/", "TABLELOG_SERVERS");
+    assertThat(
+            appendAndGetCommitter(
+                configureClient(CatalogBuilder.NO_SERVERS).setToken("secret").setObjectStore(role)))
+        .isEqualTo(DIRECT);
   }
 
   @Test

@@ -297,6 +297,40 @@ final class WarehouseCatalogTest extends ServerFixture {
     KnownBugs.expectFailure("catalog-lists-dropped-table", () -> assertThat(names).isEmpty());
   }
 
+  @Test
+  void listsTheResultOfADropOrUndropThatWasKilledAfterItsCommit() {
+    Catalog catalog = openDirectClient(store);
+    catalog.createTable(TABLE, DEFINITION);
+
+    openClientWithOneCatalogWrite().dropTable(TABLE);
+    assertThat(catalog.listDroppedTables()).containsExactly(new DroppedTable(TABLE, TABLE));
+    assertThat(catalog.listTables()).isEmpty();
+
+    openClientWithOneCatalogWrite().undropTable(TABLE);
+    assertThat(catalog.listDroppedTables()).isEmpty();
+    assertThat(catalog.listTables()).containsExactly(TABLE);
+  }
+
+  /** Returns a client that records a request as pending, and fails to record its result. */
+  private Catalog openClientWithOneCatalogWrite() {
+    String claimKey = getCatalogKey(readCatalogSequence() + 1);
+    return openDirectClient(
+        injectFailure(
+            (method, key) ->
+                method.equals("createIfAbsent")
+                    && key.startsWith("catalog.log/0")
+                    && !key.equals(claimKey),
+            new StorageException("Injected failure", false)));
+  }
+
+  private long readCatalogSequence() {
+    return store.listObjects("catalog.log/0", "").join().objects().size();
+  }
+
+  private static String getCatalogKey(long sequence) {
+    return "catalog.log/%020d".formatted(sequence);
+  }
+
   private Catalog openDirectClient(ObjectStore role) {
     return closeLater(Catalog.builder().setObjectStore(role).build());
   }

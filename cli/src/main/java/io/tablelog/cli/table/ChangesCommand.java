@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import io.tablelog.cli.framework.RowPrinter;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
+import io.tablelog.client.TablePredecessors;
 import io.tablelog.core.schema.Field;
 import io.tablelog.jobs.feed.ChangeFeed;
 import io.tablelog.jobs.feed.ChangedRow;
@@ -17,6 +18,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,6 +56,9 @@ public final class ChangesCommand extends TableCommand {
 
   @Override
   void runWithTable(Table table) {
+    if (!isDirectoryReference()) {
+      checkStartVersion(table);
+    }
     Snapshot head = table.getSnapshot();
     long throughVersion = Objects.requireNonNullElse(lastVersion, head.getVersion());
     checkArgument(
@@ -67,6 +72,15 @@ public final class ChangesCommand extends TableCommand {
     } else {
       printFiles(table, head, throughVersion);
     }
+  }
+
+  private void checkStartVersion(Table table) {
+    Optional<String> refusal = TablePredecessors.findStartRefusal(table, afterVersion);
+    checkArgument(
+        refusal.isEmpty(),
+        "%s. Discard the state derived from that table, and pass --from 0. If the version belongs to the current table, pass %s instead of the name",
+        refusal.orElse(""),
+        table.getReference());
   }
 
   private void printRows(Table table, long throughVersion) {

@@ -4,6 +4,7 @@ import io.tablelog.cli.framework.CatalogCommand;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Committed;
 import io.tablelog.client.Table;
+import io.tablelog.core.service.TableNames;
 import picocli.CommandLine.Parameters;
 
 /** A subcommand whose first parameter is an existing table. */
@@ -16,6 +17,11 @@ abstract class TableCommand extends CatalogCommand {
   @Override
   protected final void runWithCatalog(Catalog catalog) throws Exception {
     runWithTable(catalog.loadTable(tableName));
+  }
+
+  /** Returns whether the parameter is {@code DIRECTORY/}, which no rename gives another table. */
+  final boolean isDirectoryReference() {
+    return TableNames.parseDirectoryReference(tableName).isPresent();
   }
 
   /** Prints {@code jsonValue}, or the version of {@code commit} followed by {@code summary}. */

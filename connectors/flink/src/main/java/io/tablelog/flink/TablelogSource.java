@@ -6,10 +6,12 @@ import static java.util.Objects.requireNonNullElse;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
+import io.tablelog.client.TablePredecessors;
 import io.tablelog.core.expression.Predicates;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.apache.flink.api.connector.source.Source;
 import org.apache.flink.configuration.ReadableConfig;
@@ -149,7 +151,7 @@ public final class TablelogSource {
             List.copyOf(head.getDefinition().getKeyFields()),
             Predicates.alwaysTrue(),
             resolveStart(table.getId(), head, firstVersion),
-            findStartRefusal(connection, head, firstVersion),
+            findStartRefusal(connection, table, head, firstVersion),
             /* endsAtHead= */ !isStreaming && endingVersion == null,
             skipsChangeCommits,
             pollInterval);
@@ -168,13 +170,21 @@ public final class TablelogSource {
 
     /** Only the enumerator knows whether the job has state, which overrides the version. */
     private @Nullable String findStartRefusal(
-        TableConnection connection, Snapshot head, long firstVersion) {
+        TableConnection connection, Table table, Snapshot head, long firstVersion) {
       if (startingVersion == null || startingVersion <= 1) {
         return null;
       }
       if (startingVersion < firstVersion) {
         return "startingVersion=%d belongs to a dropped table; %s begins at version %d"
             .formatted(startingVersion, connection, firstVersion);
+      }
+      Optional<String> refusal =
+          connection.tableName().equals(table.getReference())
+              ? Optional.empty()
+              : TablePredecessors.findStartRefusal(table, startingVersion - 1);
+      if (refusal.isPresent()) {
+        return "Cannot read from startingVersion=%d. %s. Discard the former table's rows, and omit startingVersion. If the version belongs to the current table, name the table %s"
+            .formatted(startingVersion, refusal.get(), table.getReference());
       }
       long restoreVersion = head.getIncarnation() + 1;
       return firstVersion < head.getIncarnation()

@@ -205,6 +205,21 @@ class SourceTest extends KeyedTableFixture {
   }
 
   @Test
+  void refusesAStartThatARenamedTableOfTheNameMayHaveHad() throws Exception {
+    upsertRow(table, Map.of("id", 1));
+    catalog.renameTable("t", "former");
+    Table successor = createKeyedTable("t");
+    upsertRow(successor, Map.of("id", 2));
+    TableEnvironment session = createSession(Map.of());
+    String query =
+        "SELECT id FROM t /*+ OPTIONS('streaming' = 'false', 'starting-version' = '%d') */";
+
+    assertThatThrownBy(() -> runQuery(session, query.formatted(2)))
+        .hasStackTraceContaining("may belong to another table");
+    assertThat(runQuery(session, query.formatted(0))).containsExactly("+I[2]");
+  }
+
+  @Test
   void readsOneVersionInAllScansOfAStatement() throws Exception {
     upsertRow(table, Map.of("id", 1));
     TableEnvironment session = createSession(BATCH_MODE);

@@ -82,6 +82,24 @@ class RenamedTableTest extends StreamFixture {
     assertThat(queryRows("SELECT id FROM former_input")).containsExactly("1");
   }
 
+  @Test
+  void refusesAStartingVersionThatTheFormerTableMayHaveHad() {
+    replaceByRename("input");
+
+    assertThatThrownBy(() -> countChanges("input", 2)).hasMessageContaining("another table");
+    assertThat(countChanges("input", 0)).isEqualTo(1);
+    assertThat(countChanges("former_input", 2)).isEqualTo(3);
+  }
+
+  private long countChanges(String name, long startingVersion) {
+    return spark
+        .read()
+        .option("readChangeFeed", true)
+        .option("startingVersion", startingVersion)
+        .table(name)
+        .count();
+  }
+
   private void replaceByRename(String name) {
     runSql(
         "ALTER TABLE %s RENAME TO former_%s".formatted(name, name),

@@ -197,6 +197,8 @@ record CatalogChanges(
     }
     if (change.hasNext()) {
       records.add(CatalogRecord.newBuilder().setPutView(change.getNext()).build());
+      records.addAll(
+          NameSuccession.removeFormerName(state, change.getNext().getName(), /* owner= */ ""));
     }
     return records;
   }

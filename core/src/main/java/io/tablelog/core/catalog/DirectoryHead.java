@@ -64,6 +64,7 @@ public record DirectoryHead(String directory, ReadResponse head) {
             .setIsReleased(naming.getIsReleased())
             .setExists(head.getExists())
             .setEpoch(getEpoch())
+            .setVersionBounds(NameSuccession.updateBounds(previous, this))
             .setIsDropped(!head.getExists() && head.getVersion() > 0);
     if (previous.getEpoch() != getEpoch()) {
       entry

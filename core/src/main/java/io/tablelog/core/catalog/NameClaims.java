@@ -13,7 +13,6 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.service.TableService;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -64,7 +63,7 @@ record NameClaims(CatalogLog log, TableService engines) {
         Optional.of(head.directory()),
         current -> {
           DirectoryEntry entry = createEntry(state, current, head);
-          return listChange(
+          return NameSuccession.listChanges(
               current,
               entry.getPendingNamesList().contains(name)
                   ? entry
@@ -96,13 +95,7 @@ record NameClaims(CatalogLog log, TableService engines) {
           if (current.findView(name).isPresent()) {
             throw CatalogRefusal.refuseUsedName("View", name);
           }
-          List<CatalogRecord> records = new ArrayList<>(decideRecords.apply(current));
-          current
-              .findRenamedTable(name)
-              .filter(renamed -> !owner.equals(Optional.of(renamed.getDirectory())))
-              .ifPresent(
-                  renamed -> records.addAll(listChange(current, removeFormerName(renamed, name))));
-          return records;
+          return decideRecords.apply(current);
         });
   }
 
@@ -182,7 +175,7 @@ record NameClaims(CatalogLog log, TableService engines) {
           }
           return head.isRetired()
               ? List.of(CatalogRecord.newBuilder().setRemoveDirectory(head.directory()).build())
-              : listChange(current, entry);
+              : NameSuccession.listChanges(current, entry);
         });
   }
 
@@ -203,12 +196,6 @@ record NameClaims(CatalogLog log, TableService engines) {
         head.directory(),
         head.getName());
     return head.createEntry(current);
-  }
-
-  private static DirectoryEntry removeFormerName(DirectoryEntry entry, String name) {
-    List<String> names = new ArrayList<>(entry.getFormerNamesList());
-    names.remove(name);
-    return entry.toBuilder().clearFormerNames().addAllFormerNames(names).build();
   }
 
   /** Restarts the attempt unless {@code isCurrent}. */

@@ -9,14 +9,14 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.TableNames;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Finds tables by name, and lists them. Thread-safe.
@@ -66,15 +66,25 @@ public record NameResolver(
                                     unused -> CompletableFuture.failedFuture(failure))));
   }
 
+  /** Returns the sorted names of the existing tables of {@code entries}. */
+  public static List<String> listTableNames(List<DirectoryEntry> entries) {
+    return entries.stream()
+        .filter(DirectoryEntry::getExists)
+        .map(DirectoryEntry::getName)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   /**
-   * Yields the sorted names of the tables in {@code directories}. It opens only those that {@code
-   * state} lacks, has as pending, or may wrongly have as dropped.
+   * Yields the current entries of {@code directories}, by ascending directory. It opens only those
+   * that {@code state} lacks, has as pending, or may wrongly have as dropped.
    *
    * @param isListedAfter decides whether a table that failed to open is listed, or throws
    */
-  public CompletableFuture<List<String>> listTables(
+  public CompletableFuture<List<DirectoryEntry>> listEntries(
       CatalogState state, List<String> directories, Predicate<RuntimeException> isListedAfter) {
-    Set<String> names = new TreeSet<>();
+    List<DirectoryEntry> entries = new ArrayList<>();
     List<String> undecidedDirectories = new ArrayList<>();
     for (String directory : directories) {
       Optional<DirectoryEntry> entry = state.findEntry(directory);
@@ -83,18 +93,18 @@ public record NameResolver(
           .orElse(TableNames.isValid(directory) || !state.hasCatalog())) {
         undecidedDirectories.add(directory);
       } else {
-        entry.filter(DirectoryEntry::getExists).ifPresent(known -> names.add(known.getName()));
+        entry.ifPresent(entries::add);
       }
     }
     return Futures.mapConcurrently(
             undecidedDirectories,
             LIST_CONCURRENCY,
-            directory -> findName(state, directory, isListedAfter))
+            directory -> readEntry(state, directory, isListedAfter))
         .thenApply(
-            opened -> {
-              opened.forEach(name -> name.ifPresent(names::add));
-              return List.copyOf(names);
-            });
+            opened ->
+                Stream.concat(entries.stream(), opened.stream().flatMap(Optional::stream))
+                    .sorted(Comparator.comparing(DirectoryEntry::getDirectory))
+                    .toList());
   }
 
   /** Returns whether a process without access to the catalog can create a table here. */
@@ -104,21 +114,27 @@ public record NameResolver(
         && entry.getName().equals(TableNames.getInitialName(entry.getDirectory()));
   }
 
-  private CompletableFuture<Optional<String>> findName(
+  private CompletableFuture<Optional<DirectoryEntry>> readEntry(
       CatalogState state, String directory, Predicate<RuntimeException> isListedAfter) {
     return Futures.recoverFailure(
-        readDirectory(directory)
-            .thenApply(head -> Optional.of(head.getName()).filter(head::hasTable)),
+        readDirectory(directory).thenApply(head -> Optional.of(head.createEntry(state))),
         RuntimeException.class,
         failure ->
             completedFuture(
                 isListedAfter.test(failure)
-                    ? Optional.of(
-                        state
-                            .findEntry(directory)
-                            .map(DirectoryEntry::getName)
-                            .orElse(TableNames.getInitialName(directory)))
+                    ? Optional.of(describeUnreadable(state, directory))
                     : Optional.empty()));
+  }
+
+  /** An unreadable log may have a table, whatever its entry says. */
+  private static DirectoryEntry describeUnreadable(CatalogState state, String directory) {
+    return state
+        .findEntry(directory)
+        .map(DirectoryEntry::toBuilder)
+        .orElseGet(() -> DirectoryEntry.newBuilder().setName(TableNames.getInitialName(directory)))
+        .setDirectory(directory)
+        .setExists(true)
+        .build();
   }
 
   private CompletableFuture<Optional<DirectoryHead>> readClaimant(

@@ -118,8 +118,8 @@ record IcebergNames(EnginePool pool, RequestGate gate, Scheduler scheduler) {
                     .thenCompose(
                         directories ->
                             createResolver()
-                                .listTables(known, directories, IcebergNames::requireDamage)))
-        .thenApply(names -> describeNames(request, names));
+                                .listEntries(known, directories, IcebergNames::requireDamage)))
+        .thenApply(entries -> describeNames(request, NameResolver.listTableNames(entries)));
   }
 
   /**

@@ -7,6 +7,7 @@ import io.tablelog.client.Table;
 import io.tablelog.client.TablePredecessors;
 import io.tablelog.spark.option.OptionSpec;
 import java.time.Instant;
+import java.util.Optional;
 import org.apache.spark.sql.catalyst.util.DateTimeUtils;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.unsafe.types.UTF8String;
@@ -37,6 +38,12 @@ final class CommitBounds {
         startingVersion,
         table.getName(),
         creation.version());
+    Optional<String> refusal = TablePredecessors.findStartRefusal(table, startingVersion - 1);
+    checkArgument(
+        refusal.isEmpty(),
+        "Cannot read from starting-version=%s. %s. Discard the former table's rows, and set starting-version=0. If the version belongs to the current table, set starting-timestamp instead",
+        startingVersion,
+        refusal.orElse(""));
     return Math.max(startingVersion - 1, creation.version());
   }
 

@@ -1,0 +1,127 @@
+package io.tablelog.core.catalog;
+
+import io.tablelog.core.format.CatalogRecord;
+import io.tablelog.core.format.DirectoryEntry;
+import io.tablelog.core.format.VersionBounds;
+import io.tablelog.core.service.TableNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Tracks the tables of other directories that had a name before its current table. Each directory
+ * numbers its versions from 1, so a name and a version do not identify a commit of such a table.
+ */
+public final class NameSuccession {
+  /** The bound of a predecessor whose entry was last written by release 0.2.0. */
+  public static final long UNKNOWN_VERSION = Long.MAX_VALUE;
+
+  private NameSuccession() {}
+
+  /**
+   * Returns an upper bound of the versions that tables outside {@code directory} have had under
+   * {@code name}, or 0 if none had that name.
+   */
+  public static long findPredecessorVersion(CatalogState state, String directory, String name) {
+    return state
+        .findEntry(directory)
+        .filter(entry -> entry.getName().equals(name) && hasPredecessorVersion(entry))
+        .map(entry -> entry.getVersionBounds().getPredecessorVersion())
+        .orElseGet(() -> computePredecessorVersion(state, directory, name));
+  }
+
+  /** Returns the bounds of the entry that {@code head} makes of {@code previous}. */
+  static VersionBounds updateBounds(DirectoryEntry previous, DirectoryHead head) {
+    VersionBounds bounds = previous.getVersionBounds();
+    if (hasCurrentBounds(previous) && previous.getEpoch() == head.getEpoch()) {
+      return bounds;
+    }
+    // The drop or rename that ended a name is at most the head.
+    long formerVersion = Math.max(bounds.getFormerNameVersion(), head.head().getVersion() - 1);
+    VersionBounds.Builder next = bounds.toBuilder().setEpoch(head.getEpoch());
+    return hasCurrentBounds(previous) && head.holdsName(previous.getName())
+        ? next.setFormerNameVersion(formerVersion).build()
+        : next.setFormerNameVersion(Math.max(formerVersion, bounds.getPredecessorVersion()))
+            .clearPredecessorVersion()
+            .build();
+  }
+
+  /**
+   * Returns the records that store {@code entry}. Once its name has a table, that ceases to be a
+   * former name of other entries, and {@code entry} inherits their bounds.
+   */
+  static List<CatalogRecord> listChanges(CatalogState state, DirectoryEntry entry) {
+    if (entry.getIsReleased() || !hasHadTable(entry) || hasPredecessorVersion(entry)) {
+      return NameClaims.listChange(state, entry);
+    }
+    String name = entry.getName();
+    String directory = entry.getDirectory();
+    long version = computePredecessorVersion(state, directory, name);
+    // An unknown bound is inherited only if it could not be computed again.
+    boolean isFinal =
+        version != UNKNOWN_VERSION
+            || streamPredecessors(state, directory, name)
+                .anyMatch(other -> !isIdentifiedBy(other, name));
+    DirectoryEntry.Builder successor = entry.toBuilder();
+    if (isFinal) {
+      successor.getVersionBoundsBuilder().setPredecessorVersion(version);
+    }
+    List<CatalogRecord> records = new ArrayList<>(NameClaims.listChange(state, successor.build()));
+    records.addAll(removeFormerName(state, name, directory));
+    return records;
+  }
+
+  /** Returns the records that remove {@code name} from the former names outside {@code owner}. */
+  static List<CatalogRecord> removeFormerName(CatalogState state, String name, String owner) {
+    return state.listEntries().stream()
+        .filter(entry -> entry.getFormerNamesList().contains(name))
+        .filter(entry -> !entry.getDirectory().equals(owner))
+        .map(
+            entry ->
+                entry.toBuilder()
+                    .clearFormerNames()
+                    .addAllFormerNames(
+                        entry.getFormerNamesList().stream()
+                            .filter(former -> !former.equals(name))
+                            .toList()))
+        .map(entry -> CatalogRecord.newBuilder().setPutDirectory(entry).build())
+        .toList();
+  }
+
+  private static Stream<DirectoryEntry> streamPredecessors(
+      CatalogState state, String directory, String name) {
+    return state.listEntries().stream()
+        .filter(entry -> hasHadTable(entry) && !entry.getDirectory().equals(directory))
+        .filter(entry -> entry.getFormerNamesList().contains(name) || isIdentifiedBy(entry, name));
+  }
+
+  private static boolean isIdentifiedBy(DirectoryEntry entry, String name) {
+    // The test of the directory saves the parsing of every other one.
+    return entry.getName().equals(name)
+        || (entry.getDirectory().contains(name)
+            && TableNames.getInitialName(entry.getDirectory()).equals(name));
+  }
+
+  private static long computePredecessorVersion(CatalogState state, String directory, String name) {
+    return streamPredecessors(state, directory, name)
+        .mapToLong(
+            entry ->
+                hasCurrentBounds(entry)
+                    ? entry.getVersionBounds().getFormerNameVersion()
+                    : UNKNOWN_VERSION)
+        .max()
+        .orElse(0);
+  }
+
+  private static boolean hasPredecessorVersion(DirectoryEntry entry) {
+    return hasCurrentBounds(entry) && entry.getVersionBounds().hasPredecessorVersion();
+  }
+
+  private static boolean hasCurrentBounds(DirectoryEntry entry) {
+    return entry.getVersionBounds().getEpoch() == entry.getEpoch();
+  }
+
+  private static boolean hasHadTable(DirectoryEntry entry) {
+    return entry.getExists() || entry.getIsDropped();
+  }
+}
