@@ -29,6 +29,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import io.tablelog.core.format.Baseline;
+import io.tablelog.core.log.LogReader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a replica of one table in another warehouse. Nothing can read or write the replica until a
@@ -54,6 +57,10 @@ public final class Backup implements AutoCloseable {
   private ReplicaState state = ReplicaState.getDefaultInstance();
 
   private TableHeader header = TableHeader.getDefaultInstance();
+  private long headSequence;
+
+  /** The oldest baseline of the passes that {@link #checkLateCopies} has not checked yet. */
+  private @Nullable Baseline uncheckedBaseline;
 
   Backup(Catalog source, Replica replica) {
     this.source = source;
@@ -72,6 +79,7 @@ public final class Backup implements AutoCloseable {
     Optional<ReplicaState> existing = replica.findState();
     if (existing.isPresent()) {
       var unused = replica.requireUnpromoted(existing.get());
+      replica.createGuardHint();
       return new Backup(source, replica);
     }
     String name = source.loadTable(tableName).getName();
@@ -153,6 +161,10 @@ public final class Backup implements AutoCloseable {
         || (pins.size() == 1
             && pins.getLast().getPinnedVersion() < header.getVersion()
             && System.nanoTime() - pinNanos >= PIN_INTERVAL.toNanos())) {
+      // A lease would extend a log that has lost objects, or begin one in a lost source.
+      ReplicaState copied = replica.requireUnpromoted(replica.readState());
+      TableEngine engine = source.getEngine(replica.directory());
+      CopyPass.requireSameLog(engine, awaitResult(engine.confirmHead()), replica, copied);
       AsyncCatalog catalog = source.getAsync();
       LeaseTarget table =
           new LeaseTarget(
@@ -185,10 +197,9 @@ public final class Backup implements AutoCloseable {
       ObjectCopier copier =
           new ObjectCopier(engine.getParts(), replica.getStore(), objectCount, byteCount);
       try {
-        state =
-            new CopyPass(engine, head, replica, start, copier)
-                .copyChanges(source.getObjectStore().getLocation(""));
+        runPass(engine, head, start, copier);
         header = head.getHeader();
+        headSequence = head.getSequence();
         return new BackupResult(
             state.getPublishedVersion(),
             Math.max(state.getOldestCopied().getVersion(), header.getRetention().getVersion()),
@@ -202,6 +213,54 @@ public final class Backup implements AutoCloseable {
         }
       }
     }
+  }
+
+  private void runPass(
+      TableEngine engine, TableState head, ReplicaState start, ObjectCopier copier) {
+    if (uncheckedBaseline == null && head.getSequence() > start.getPublishedSequence()) {
+      uncheckedBaseline = head.getHeader().getErasure().getBaseline();
+    }
+    try {
+      state =
+          new CopyPass(engine, head, replica, start, copier)
+              .copyChanges(source.getObjectStore().getLocation(""));
+    } catch (RuntimeException failure) {
+      try {
+        copier.awaitIdle();
+        var unused = checkLateCopies(replica.readState());
+      } catch (RuntimeException checkFailure) {
+        failure.addSuppressed(checkFailure);
+      }
+      throw failure;
+    }
+    state = checkLateCopies(state);
+  }
+
+  /**
+   * Makes a sweep due if another copier has published a newer baseline, because that copier's sweep
+   * may have preceded the objects that this one stored. Returns the replica's state.
+   *
+   * @param current a state that was read after those objects were stored
+   */
+  private ReplicaState checkLateCopies(ReplicaState current) {
+    ReplicaState result = current;
+    if (uncheckedBaseline != null
+        && current.getPublishedSequence() > 0
+        && LogReader.BASELINE_ORDER.compare(
+                replica.readPublishedBaseline(current), uncheckedBaseline)
+            > 0) {
+      // The new timestamp keeps a running sweep from being recorded.
+      result =
+          replica.updateState(
+              stored ->
+                  stored.toBuilder()
+                      .clearSweptBaselineLeaseId()
+                      .clearErasureProgress()
+                      .setSweepTimestampMs(stored.getSweepTimestampMs() - 1)
+                      .build());
+    }
+    uncheckedBaseline = null;
+    return result;
   }
 
   private static boolean isMissingObject(RuntimeException failure) {
@@ -223,7 +282,11 @@ public final class Backup implements AutoCloseable {
   /** Returns the sweep of the last copy, which does nothing unless it is due. */
   private Runnable createSweep() {
     ReplicaState swept = state;
-    long baselineLeaseId = header.getErasure().getBaseline().getLeaseId();
+    // Another copier may have published a later baseline than that of the header.
+    long baselineLeaseId =
+        swept.getPublishedSequence() == headSequence
+            ? header.getErasure().getBaseline().getLeaseId()
+            : replica.readPublishedBaseline(swept).getLeaseId();
     long startMs = source.getClock().millis();
     boolean isDue =
         baselineLeaseId != swept.getSweptBaselineLeaseId()
@@ -245,8 +308,7 @@ public final class Backup implements AutoCloseable {
       var unused =
           replica.updateState(
               current ->
-                  current.getErasureProgress().getRedactedSequence()
-                          > progress.getRedactedSequence()
+                  current.getSweepTimestampMs() != swept.getSweepTimestampMs()
                       ? current
                       : current.toBuilder()
                           .setErasureProgress(progress)

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import io.tablelog.core.service.TableService;
 
 /**
  * The tables of one warehouse. Thread-safe; its table handles share its connections and caches.
@@ -397,6 +398,11 @@ public final class Catalog implements AutoCloseable {
 
   SequencerClient getSequencers() {
     return sequencers;
+  }
+
+  /** Returns the engines that use the store directly, and record no name in the catalog. */
+  TableService getEngines() {
+    return engines.getPool();
   }
 
   TableEngine getEngine(String name) {

@@ -221,7 +221,7 @@ record CatalogClient(AsyncCatalog catalog, CatalogLog log, TableService service)
   }
 
   /** Fails if the servers reject this client's token or warehouse. */
-  private CompletableFuture<Optional<Caller>> findCaller() {
+  CompletableFuture<Optional<Caller>> findCaller() {
     ReadRequest request = ReadRequest.newBuilder().setTable(TableNames.CATALOG_DIRECTORY).build();
     return Futures.recoverFailure(
         Failures.callTranslated(() -> service.readSnapshot(request))

@@ -48,6 +48,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import io.tablelog.core.format.TableNaming;
 
 /**
  * Advances a replica to one state of its source. It copies what the log objects use, then reserves
@@ -144,19 +145,24 @@ final class CopyPass {
     }
     ReplicaState state = start;
     long copiedSequence = start.getPublishedSequence();
+    String name = start.getTableName();
     while (copiedSequence < head.getSequence()) {
       List<StoredLogFile> chunk = readChunk(copiedSequence);
       LogFile last = chunk.get(chunk.size() - 1).file();
       copiedSequence = last.getSequence();
       for (StoredLogFile object : chunk) {
         copyDependencies(object.file(), oldest);
+        for (Entry entry : object.file().getEntries()) {
+          name = entry.hasNaming() ? resolveName(entry.getNaming()) : name;
+        }
       }
       copier.awaitCopies();
       createLogObjects(chunk, baseline);
       // An earlier object names a baseline that the source may have deleted.
       if (copiedSequence == head.getSequence()
           || (!copiesSnapshot && last.body().getBaseline().equals(baseline))) {
-        state = publishSequence(last, oldest, sourceWarehouse);
+        state = publishSequence(last, oldest, sourceWarehouse,
+ copiedSequence == head.getSequence() ? resolveName(head.getHeader().getNaming()) : name);
       }
     }
     return state;
@@ -392,17 +398,18 @@ final class CopyPass {
                             }));
   }
 
-  private ReplicaState publishSequence(LogFile last, Retention oldest, String sourceWarehouse) {
-    String name =
-        TableNames.resolveNaming(replica.directory(), head.getHeader().getNaming()).getName();
+  private String resolveName(TableNaming naming) {
+    return TableNames.resolveNaming(replica.directory(), naming).getName();
+  }
+
+  private ReplicaState publishSequence(LogFile last, Retention oldest, String sourceWarehouse, String name) {
     return replica.updateState(
         state ->
             state.getPublishedSequence() >= last.getSequence()
                 ? state
                 : state.toBuilder()
                     .setSourceWarehouse(sourceWarehouse)
-                    .setTableName(
-                        last.getSequence() == head.getSequence() ? name : state.getTableName())
+                    .setTableName(name)
                     .setPublishedSequence(last.getSequence())
                     .setPublishedChecksum(last.checksum())
                     .setPublishedVersion(last.body().getVersion())

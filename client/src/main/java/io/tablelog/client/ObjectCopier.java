@@ -100,12 +100,17 @@ final class ObjectCopier {
 
   /** Waits for all started copies, and throws the first failure. */
   void awaitCopies() {
-    acquirePermits(PERMIT_COUNT);
-    permits.release(PERMIT_COUNT);
+    awaitIdle();
     Throwable failure = firstFailure.get();
     if (failure != null) {
       throw Failures.translateFailure(failure);
     }
+  }
+
+  /** Waits until all started copies have succeeded or failed. */
+  void awaitIdle() {
+    acquirePermits(PERMIT_COUNT);
+    permits.release(PERMIT_COUNT);
   }
 
   private void startCopy(long objectByteCount, Supplier<CompletableFuture<Void>> copy) {

@@ -1,5 +1,6 @@
 package io.tablelog.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static io.tablelog.client.Blocking.awaitResult;
@@ -25,6 +26,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import io.tablelog.core.format.Baseline;
+import io.tablelog.core.log.CorruptLogException;
 
 /**
  * The directory of a replica, and its state object. Until a promotion, two guards keep every
@@ -76,6 +79,35 @@ record Replica(ObjectStore warehouse, String directory) {
     return getStore().getObject(STATE_KEY).thenApply(found -> found.map(this::parseState));
   }
 
+  /** Yields the state, unless the directory has no replica or a promotion has removed its guard. */
+  CompletableFuture<Optional<ReplicaState>> fetchGuardedState() {
+    return fetchGuard()
+        .thenCompose(
+            guard ->
+                guard.isEmpty()
+                    ? completedFuture(Optional.empty())
+                    // A copier stores the guard before the state.
+                    : fetchState()
+                        .thenApply(
+                            state -> state.or(() -> Optional.of(ReplicaState.getDefaultInstance()))));
+  }
+
+  /** Returns the baseline that the log object at the published sequence of {@code state} names. */
+  Baseline readPublishedBaseline(ReplicaState state) {
+    long sequence = state.getPublishedSequence();
+    StoredObject stored =
+        awaitResult(getStore().getObject(getLogKey(sequence)))
+            .orElseThrow(() -> CorruptLogException.createForMissingObject(sequence));
+    return LogFile.decodeBytes(sequence, stored.bytes()).body().getBaseline();
+  }
+
+  /** Stores the hint that guards the replica, unless it has a hint. */
+  void createGuardHint() {
+    var unused =
+        awaitResult(
+            getStore().createIfAbsent(LogHint.KEY, Long.toString(GUARD_HINT).getBytes(US_ASCII)));
+  }
+
   /** Creates the guards and the state, unless the directory holds anything else. */
   ReplicaState createState(String sourceWarehouse, String tableName) {
     ObjectStore store = getStore();
@@ -89,9 +121,7 @@ record Replica(ObjectStore warehouse, String directory) {
         "Cannot create a replica in %s, which holds a table or other objects; choose another warehouse",
         getLocation());
     awaitResult(new StoreProbe().verifyStore(store));
-    var unusedHint =
-        awaitResult(
-            store.createIfAbsent(LogHint.KEY, Long.toString(GUARD_HINT).getBytes(US_ASCII)));
+    createGuardHint();
     ReplicaState initial =
         ReplicaState.newBuilder()
             .setReplicaId(UUID.randomUUID().toString())
@@ -135,8 +165,13 @@ record Replica(ObjectStore warehouse, String directory) {
 
   /** Returns the guard object, unless a promotion has replaced it. */
   Optional<StoredObject> findGuard() {
-    return awaitResult(getStore().getObject(LogFile.getKey(1)))
-        .filter(object -> Arrays.equals(object.bytes(), GUARD_OBJECT));
+    return awaitResult(fetchGuard());
+  }
+
+  private CompletableFuture<Optional<StoredObject>> fetchGuard() {
+    return getStore()
+        .getObject(LogFile.getKey(1))
+        .thenApply(found -> found.filter(object -> Arrays.equals(object.bytes(), GUARD_OBJECT)));
   }
 
   /** Opens the log, which ends at {@code headSequence}, to all processes. */

@@ -26,6 +26,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import io.tablelog.core.catalog.CatalogLog;
+import io.tablelog.core.catalog.DirectoryHead;
+import io.tablelog.core.catalog.ReplicaClaims;
+import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.format.TableNaming;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.service.Caller;
+import io.tablelog.core.service.Right;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Makes the replica that a {@link Backup} has written a table of its own, with a new {@linkplain
@@ -98,16 +108,24 @@ public final class ReplicaPromotion {
   public long promoteAfterFence(Catalog source) {
     ReplicaState state = replica.readState();
     if (state.getPromotionId().isEmpty()) {
-      requirePromotable(state);
+      requirePublished(state);
+      requireRights(state.getTableName());
       try (Backup backup = new Backup(source, replica)) {
         // Whatever stops a copy should do so before the fence, which is permanent.
         var unusedFirst = backup.copyToHead();
-        requirePromotable(replica.readState());
+        claimPublishedName(replica.readState());
         fenceSource(source, state);
         var unusedLast = backup.copyToHead();
+      } catch (IllegalStateException failure) {
+        // A concurrent promotion ends the copying.
+        if (replica.readState().getPromotionId().isEmpty()) {
+          throw failure;
+        }
       }
     }
-    return promoteWithoutFence();
+    long version = promoteWithoutFence();
+    requireNoLostCommit(source, state, version);
+    return version;
   }
 
   /**
@@ -116,56 +134,108 @@ public final class ReplicaPromotion {
    */
   @CanIgnoreReturnValue
   public long promoteWithoutFence() {
-    ReplicaState before = replica.readState();
-    if (before.getPromotionId().isEmpty()) {
-      requirePromotable(before);
-    }
-    ReplicaState state =
-        replica.replaceState(
-            current ->
-                current.getPromotionId().isEmpty()
-                    ? current.toBuilder()
-                        .setPromotionId(UUID.randomUUID().toString())
-                        .setPromotionTimestampMs(catalog.getClock().millis())
-                        .build()
-                    : current);
+    ReplicaState state = replica.readState();
+    requirePublished(state);
+    do {
+      if (replica.findGuard().isPresent()) {
+        claimPublishedName(state);
+      } else {
+        requireRights(readPromotedHead().getName());
+      }
+      String claimedName = state.getTableName();
+      state =
+          replica.replaceState(
+              current ->
+                  current.getPromotionId().isEmpty() && current.getTableName().equals(claimedName)
+                      ? current.toBuilder()
+                          .setPromotionId(UUID.randomUUID().toString())
+                          .setPromotionTimestampMs(catalog.getClock().millis())
+                          .build()
+                      : current);
+    } while (state.getPromotionId().isEmpty());
     long headSequence = Math.max(state.getPublishedSequence() + 1, state.getReservedSequence());
     if (replica.findGuard().isPresent()) {
       writeLogObjects(state, headSequence);
     }
     replica.removeGuards(headSequence);
-    recordName(state.getTableName());
+    TableNaming naming = readPromotedHead().getNaming();
+    claimName(naming);
+    changeCatalog(naming.getName(), claims -> claims.refreshDirectory(replica.directory()));
     return state.getPublishedVersion();
   }
 
-  private void requirePromotable(ReplicaState state) {
+  private DirectoryHead readPromotedHead() {
+    String directory = replica.directory();
+    ReadRequest request = ReadRequest.newBuilder().setTable(directory).build();
+    return new DirectoryHead(directory, awaitResult(catalog.getEngines().readSnapshot(request)));
+  }
+
+  private void requirePublished(ReplicaState state) {
     checkState(
         state.getPublishedSequence() > 0,
         "The first copy to %s has not finished; run `tablelog backup` again",
         replica.getLocation());
-    String name = state.getTableName();
+  }
+
+  /** A promotion writes to the store directly, so no server can deny it. */
+  private void requireRights(String name) {
+    awaitResult(catalog.getAsync().createClient().findCaller())
+        .orElse(Caller.ANONYMOUS)
+        .checkRight(name, Right.ADMIN);
+  }
+
+  private void claimPublishedName(ReplicaState state) {
+    TableState published = replica.runWithEngine(state, (engine, engines) -> engine.confirmHead());
+    TableNaming naming =
+        TableNames.resolveNaming(replica.directory(), published.getHeader().getNaming());
+    requireRights(naming.getName());
+    claimName(naming);
+  }
+
+  private void claimName(TableNaming naming) {
+    String name = naming.getName();
     CatalogState names = awaitResult(catalog.getAsync().createClient().readStateIfAllowed());
     checkState(
         names.hasCatalog() || name.equals(replica.directory()),
         "The name %s needs a catalog; run `tablelog upgrade-warehouse` first",
         name);
-    Optional<String> other =
-        names
-            .findClaimant(name)
-            .filter(directory -> !directory.equals(replica.directory()))
-            .filter(
-                directory ->
-                    names.findEntry(directory).isPresent()
-                        || awaitResult(
-                                catalog
-                                    .getObjectStore()
-                                    .headObject(directory + "/" + LogFile.getKey(1)))
-                            .isPresent());
+    if (!names.hasNamespace(TableNames.getNamespace(name))) {
+      catalog.createNamespace(TableNames.getNamespace(name));
+    }
+    if (!naming.getIsReleased()) {
+      changeCatalog(name, claims -> claims.claimName(replica.directory(), name));
+    }
+  }
+
+  /** A table that has the name of its directory needs no catalog, and no right to write it. */
+  private void changeCatalog(
+      String name, Function<ReplicaClaims, CompletableFuture<CatalogState>> change) {
+    if (awaitResult(catalog.getAsync().createClient().readStateIfAllowed()).hasCatalog()) {
+      CompletableFuture<CatalogState> changed =
+          change.apply(
+              new ReplicaClaims(
+                  catalog.getAsync().getCatalogLog(),
+                  catalog.getEngines(),
+                  directory -> new Replica(replica.warehouse(), directory).fetchGuardedState()));
+      var unused =
+          awaitResult(name.equals(replica.directory()) ? CatalogLog.ignoreDenial(changed) : changed);
+    }
+  }
+
+  /** Fails if a forced promotion has preceded the fence or the last copy. */
+  private void requireNoLostCommit(Catalog source, ReplicaState state, long promotedVersion) {
+    TableHeader header =
+        awaitResult(source.getEngine(replica.directory()).confirmHead()).getHeader();
+    boolean isFenced = header.getFence().getReplicaId().equals(state.getReplicaId());
+    // A fenced table accepts only a drop.
+    long lastVersion = header.getVersion() - (header.hasDefinition() ? 0 : 1);
     checkState(
-        other.isEmpty() && names.findView(name).isEmpty(),
-        "Cannot promote %s: another table or a view of its warehouse has the name %s",
+        isFenced && lastVersion <= promotedVersion,
+        "The replica %s was promoted with --force at version %s. Its source is at version %s and is %s; stop its writers, and rerun the later commits on the promoted table",
         replica.getLocation(),
-        name);
+        promotedVersion,
+        header.getVersion(),
+        isFenced ? "fenced" : "not fenced");
   }
 
   private void fenceSource(Catalog source, ReplicaState state) {
@@ -238,20 +308,6 @@ public final class ReplicaPromotion {
                                 LogFile.getKey(body.getSequence()), LogFile.encodeBody(body))));
         pending.clear();
       }
-    }
-  }
-
-  private void recordName(String name) {
-    CatalogClient client = catalog.getAsync().createClient();
-    if (awaitResult(client.readStateIfAllowed()).hasCatalog()) {
-      String namespace = TableNames.getNamespace(name);
-      if (!namespace.equals(TableNames.DEFAULT_NAMESPACE)) {
-        catalog.createNamespace(namespace);
-      }
-      var unused =
-          awaitResult(
-              client.submitChange(
-                  CatalogChange.newBuilder().setRefreshDirectory(replica.directory())));
     }
   }
 }

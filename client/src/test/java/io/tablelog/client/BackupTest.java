@@ -36,6 +36,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import io.tablelog.core.format.ReplicaState;
+import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.log.LogHint;
+import java.util.function.Predicate;
 
 @Tag("slow")
 class BackupTest extends DirectModeFixture {
@@ -478,19 +482,186 @@ class BackupTest extends DirectModeFixture {
     assertThat(target.loadTable("tags").getSnapshot().getFileCount()).isEqualTo(2);
   }
 
+  @Test
+  void forgetsTheUnpublishedLogObjectsOfAReplicaThatItTriedToOpen() {
+    for (boolean hasOpenedEmptyDirectory : List.of(false, true)) {
+      targetStore = new MemoryObjectStore(InstantSource.system());
+      String name = "t" + hasOpenedEmptyDirectory;
+      Table source = catalog.createTable(name, TestFiles.DEFINITION);
+      Catalog standby = openCatalog(targetStore);
+      if (hasOpenedEmptyDirectory) {
+        assertThatThrownBy(() -> standby.loadTable(name))
+            .isInstanceOf(TableNotFoundException.class);
+      }
+      appendBatch(source, 0, "a", 1);
+      copyTable(name, targetStore);
+      ReplicaState published = new Replica(targetStore, name).readState();
+      appendBatch(source, 1, "discarded", 1);
+      copyTable(name, targetStore);
+      // This is the state of a copier that was killed before it published.
+      var unused =
+          new Replica(targetStore, name)
+              .updateState(
+                  state ->
+                      published.toBuilder()
+                          .setReservedSequence(state.getReservedSequence())
+                          .build());
+      assertThatThrownBy(() -> standby.loadTable(name)).hasMessageContaining("tablelog promote");
+
+      forcePromotion(name);
+
+      assertThat(standby.loadTable(name).getSnapshot().getFileCount()).isEqualTo(1);
+      appendBatch(standby.loadTable(name), 2, "a", 1);
+      assertThat(openCatalog(targetStore).loadTable(name).verifyTable().problems()).isEmpty();
+    }
+  }
+
+  @Test
+  void refusesAReplicaWhoseHintNamesAStoredObject() {
+    appendBatch(table, 0, "a", 1);
+    table.writeCheckpoint();
+    copyTable();
+    Replica replica = new Replica(targetStore, "tags");
+    LogHint.writeHint(replica.getStore(), replica.readState().getPublishedSequence()).join();
+
+    assertThatThrownBy(() -> openCatalog(targetStore).loadTable("tags"))
+        .hasMessageContaining("tablelog promote");
+    assertThat(forcePromotion().verifyTable().problems()).isEmpty();
+  }
+
+  @Test
+  void sweepsTheObjectsThatAPausedCopierStoresAfterTheirErasure() {
+    for (String prefix : List.of("data", "metadata")) {
+      targetStore = new MemoryObjectStore(InstantSource.system());
+      Table source = catalog.createTable(prefix, TestFiles.DEFINITION);
+      copyTable(prefix, targetStore);
+      appendBatch(source, 0, "SECRET", STAGED_FILE_COUNT);
+      removeFiles(source, "SECRET" + "x".repeat(900));
+      AtomicBoolean hasPaused = new AtomicBoolean();
+
+      copyWithPause(
+          prefix,
+          key -> key.startsWith(prefix + "/" + prefix + "/") && !hasPaused.getAndSet(true),
+          () -> {
+            source.runCleanup(PURGE);
+            copyTable(prefix, targetStore);
+          });
+
+      assertThat(hasPaused).isTrue();
+      assertThat(listKeys(targetStore, prefix + "/data/")).isEmpty();
+      assertThat(findValue("SECRET")).isEmpty();
+      assertThat(forcePromotion(prefix).verifyTable().problems()).isEmpty();
+    }
+  }
+
+  @Test
+  void promotesTablesThatHaveExchangedTheirNames() {
+    appendBatch(table, 0, "a", 1);
+    appendBatch(catalog.createTable("next", TestFiles.DEFINITION), 0, "a", 2);
+    catalog.renameTable("tags", "swap");
+    catalog.renameTable("next", "tags");
+    catalog.renameTable("swap", "next");
+    copyTable("tags", targetStore);
+    copyTable("next", targetStore);
+
+    assertThat(forcePromotion("tags").getSnapshot().getFileCount()).isEqualTo(2);
+    assertThat(forcePromotion("next").getSnapshot().getFileCount()).isEqualTo(1);
+
+    Catalog target = openCatalog(targetStore);
+    assertThat(target.listTables()).containsExactly("next", "tags");
+    target.renameTable("next", "last");
+    assertThat(target.loadTable("last").getSnapshot().getFileCount()).isEqualTo(1);
+  }
+
+  @Test
+  void takesANameFromADroppedTableButNotFromAnExistingOne() {
+    catalog.renameTable("tags", "labels");
+    copyTable("labels", targetStore);
+    Catalog target = openCatalog(targetStore);
+    target.createTable("labels", TestFiles.DEFINITION);
+    ReplicaPromotion promotion = ReplicaPromotion.findReplica(target, "labels");
+
+    assertThatThrownBy(() -> promotion.promoteAfterFence(catalog))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("another table or a view");
+    appendBatch(table, 0, "a", 1);
+    target.dropTable("labels");
+    promotion.promoteAfterFence(catalog);
+
+    assertThat(target.loadTable("labels").getSnapshot().getFileCount()).isEqualTo(1);
+  }
+
+  @Test
+  void endsTheClaimOfTheDirectoryThatHasThePromotedName() {
+    catalog.renameTable("tags", "labels");
+    copyTable("labels", targetStore);
+
+    Catalog target = forcePromotion("labels").getCatalog();
+
+    TableHeader header = target.getEngine("labels").confirmHead().join().getHeader();
+    assertThat(header.getNaming().getIsReleased()).isTrue();
+    assertThat(target.listTables()).containsExactly("labels");
+  }
+
+  @Test
+  void promotesUnderThePublishedNameIfTheStateHasAFormerOne() {
+    catalog.createNamespace("sales");
+    catalog.renameTable("tags", "sales.labels");
+    copyTable("sales.labels", targetStore);
+    var unused =
+        new Replica(targetStore, "tags")
+            .updateState(state -> state.toBuilder().setTableName("tags").build());
+    Catalog target = openCatalog(targetStore);
+
+    ReplicaPromotion.findReplica(target, "tags").promoteWithoutFence();
+
+    assertThat(target.listNamespaces()).contains("sales");
+    assertThat(target.loadTable("sales.labels").getName()).isEqualTo("sales.labels");
+  }
+
+  @Test
+  void reportsThatAForcedPromotionHasNotFencedItsSource() {
+    copyTable();
+    appendBatch(table, 0, "a", 1);
+    Catalog target = forcePromotion().getCatalog();
+
+    assertThatThrownBy(
+            () -> ReplicaPromotion.findReplica(target, "tags").promoteAfterFence(catalog))
+        .hasMessageContaining("--force at version 1. Its source is at version 2 and is not fenced");
+  }
+
+  @Test
+  void createsNoLogInALostSource() {
+    copyTable();
+    MemoryObjectStore emptyStore = new MemoryObjectStore(InstantSource.system());
+
+    try (Backup backup =
+        Backup.openBackup(openCatalog(emptyStore), "tags", openCatalog(targetStore))) {
+      assertThatThrownBy(backup::copyChanges).hasMessageContaining("has lost commits");
+    }
+
+    assertThat(listKeys(emptyStore, "")).isEmpty();
+  }
+
   /**
    * Copies table {@code name}, and runs {@code action} before the write that follows {@code
    * writeCount} others. Returns false if the copy has too few writes.
    */
   private boolean copyWithPause(String name, int writeCount, Runnable action) {
     AtomicLong remainingCount = new AtomicLong(writeCount);
+    copyWithPause(name, key -> remainingCount.getAndDecrement() == 0, action);
+    return remainingCount.get() < 0;
+  }
+
+  /** Copies table {@code name}, and runs {@code action} before each write of a selected key. */
+  private void copyWithPause(String name, Predicate<String> isSelected, Runnable action) {
     copyTable(
         name,
         Reflection.newProxy(
             ObjectStore.class,
             (proxy, method, arguments) -> {
               if (!method.getName().matches("putObject|createIfAbsent|replaceIfMatch")
-                  || remainingCount.getAndDecrement() != 0) {
+                  || !isSelected.test((String) arguments[0])) {
                 return method.invoke(targetStore, arguments);
               }
               return CompletableFuture.runAsync(action, task -> new Thread(task).start())
@@ -503,7 +674,6 @@ class BackupTest extends DirectModeFixture {
                         }
                       });
             }));
-    return remainingCount.get() < 0;
   }
 
   private static void runUntilStop(StoppingStore<ObjectStore> stopping, Runnable process) {

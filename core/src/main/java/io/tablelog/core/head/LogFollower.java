@@ -26,6 +26,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import io.tablelog.core.log.ReplicaGuardException;
 
 /** Holds the newest known state of one table, whose sequence only grows. Thread-safe. */
 public final class LogFollower {
@@ -208,7 +209,7 @@ public final class LogFollower {
       return BaselineRetry.runReplay(
           log, 0, () -> hint.thenCompose(this::openLog), this::reloadState);
     }
-    return LogSearch.findHeadBeyondGaps(log, current.getSequence(), INITIAL_WINDOW_SIZE)
+    return findHeadAfter(current.getSequence())
         .thenCompose(found -> hint.thenCompose(hinted -> followHint(found, hinted)))
         .thenCompose(this::advanceTo);
   }
@@ -288,7 +289,7 @@ public final class LogFollower {
 
   private CompletableFuture<Void> openLog(long hintedSequence) {
     if (hintedSequence == 0) {
-      return LogSearch.findHeadBeyondGaps(log, 0, INITIAL_WINDOW_SIZE)
+      return findHeadAfter(0)
           .thenCompose(this::followListing)
           .thenApply(this::startListing)
           .thenCompose(this::advanceTo);
@@ -300,18 +301,52 @@ public final class LogFollower {
             file ->
                 file.isEmpty() ? completedFuture(Optional.empty()) : loadRecentState(file.get()));
     // The first read looks for the table's create entry, which is usually in the first object.
-    var unused = log.findFile(1);
+    CompletableFuture<Optional<LogFile>> first = log.findFile(1);
     // The search for the head overlaps the loading of the hinted state.
     CompletableFuture<Long> head =
         LogSearch.findHeadBeyondGaps(log, hintedSequence, INITIAL_WINDOW_SIZE)
             .thenApply(this::startListing);
-    return hintedState.thenCompose(
-        loaded ->
-            head.thenCompose(
-                sequence ->
-                    hinted.join().isEmpty() && sequence == hintedSequence
-                        ? openLog(0)
-                        : advanceFrom(loaded, sequence)));
+    return CompletableFuture.allOf(hintedState, head)
+        .handle((unused, failure) -> null)
+        .thenCompose(unused -> rejectReplica(first))
+        .thenCompose(unused -> hintedState)
+        .thenCompose(
+            loaded ->
+                head.thenCompose(
+                    sequence ->
+                        hinted.join().isEmpty() && sequence == hintedSequence
+                            ? openLog(0)
+                            : advanceFrom(loaded, sequence)));
+  }
+
+  /**
+   * Searches for the head. A promotion overwrites the last objects of a replica before it removes
+   * the guard in the first one, so no other object is read before that one.
+   */
+  private CompletableFuture<Long> findHeadAfter(long knownSequence) {
+    if (knownSequence > 0) {
+      return LogSearch.findHeadBeyondGaps(log, knownSequence, INITIAL_WINDOW_SIZE);
+    }
+    return log.findFile(1)
+        .thenCompose(
+            first -> {
+              CompletableFuture<Long> head =
+                  LogSearch.findHeadBeyondGaps(log, 0, INITIAL_WINDOW_SIZE);
+              return rejectReplica(head).thenCompose(unused -> head);
+            });
+  }
+
+  /** Fails only if {@code read} meets a replica's guard, and then evicts that replica's objects. */
+  private CompletableFuture<Void> rejectReplica(CompletableFuture<?> read) {
+    return read.handle(
+        (result, failure) -> {
+          if (failure != null
+              && Futures.unwrapFailure(failure) instanceof ReplicaGuardException guard) {
+            log.evictObjects();
+            throw guard;
+          }
+          return null;
+        });
   }
 
   private CompletableFuture<Optional<TableState>> loadRecentState(LogFile file) {

@@ -30,6 +30,10 @@ public final class LogCache {
     files.asMap().keySet().removeIf(key -> key.table().startsWith(cacheScope));
   }
 
+  void evictTable(String table) {
+    files.asMap().keySet().removeIf(key -> key.table().equals(table));
+  }
+
   @Nullable LogFile findFile(String table, long sequence) {
     return files.getIfPresent(new Key(table, sequence, false));
   }

@@ -103,9 +103,7 @@ public record LogFile(LogObject body, long checksum, int byteCount) {
       throw new CorruptLogException(sequence, "has another format version than its body");
     }
     if (body.getReaderFeaturesList().contains(REPLICA_FEATURE)) {
-      throw new CorruptLogException(
-          sequence,
-          "marks a replica, which only `tablelog backup` may use until `tablelog promote` makes it a table");
+      throw new ReplicaGuardException(sequence);
     }
     if (!TableFormats.CAPABILITIES.getFeaturesList().containsAll(body.getReaderFeaturesList())) {
       throw new CorruptLogException(

@@ -105,6 +105,12 @@ public final class LogReader {
             });
   }
 
+  /** Forgets all objects that have been read, and their baseline. No read may be in flight. */
+  public void evictObjects() {
+    cache.evictTable(table);
+    baseline.set(Baseline.getDefaultInstance());
+  }
+
   /** Returns an object that is known to exist. Concurrent calls share one request. */
   public CompletableFuture<LogFile> readFile(long sequence) {
     return shareRead(sequence, completedFuture(null));
