@@ -8,11 +8,13 @@ import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.cleanup.ReplicaSweep;
 import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.ErasureProgress;
 import io.tablelog.core.format.ReplicaState;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.lease.LeaseTarget;
+import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.RedactedLogException;
 import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.runtime.SystemScheduler;
@@ -27,11 +29,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.tablelog.core.format.Baseline;
-import io.tablelog.core.log.LogReader;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a replica of one table in another warehouse. Nothing can read or write the replica until a

@@ -12,6 +12,7 @@ import io.tablelog.core.cleanup.UnlistedSourceFiles;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.service.TableService;
 import io.tablelog.core.verify.Verification;
 import io.tablelog.storage.ObjectStore;
 import java.time.Instant;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import io.tablelog.core.service.TableService;
 
 /**
  * The tables of one warehouse. Thread-safe; its table handles share its connections and caches.

@@ -23,6 +23,7 @@ import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.PartReference;
 import io.tablelog.core.format.ReplicaState;
 import io.tablelog.core.format.Retention;
+import io.tablelog.core.format.TableNaming;
 import io.tablelog.core.index.FileIndex;
 import io.tablelog.core.index.FilePage;
 import io.tablelog.core.index.FileSets;
@@ -48,7 +49,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import io.tablelog.core.format.TableNaming;
 
 /**
  * Advances a replica to one state of its source. It copies what the log objects use, then reserves
@@ -161,8 +161,14 @@ final class CopyPass {
       // An earlier object names a baseline that the source may have deleted.
       if (copiedSequence == head.getSequence()
           || (!copiesSnapshot && last.body().getBaseline().equals(baseline))) {
-        state = publishSequence(last, oldest, sourceWarehouse,
- copiedSequence == head.getSequence() ? resolveName(head.getHeader().getNaming()) : name);
+        state =
+            publishSequence(
+                last,
+                oldest,
+                sourceWarehouse,
+                copiedSequence == head.getSequence()
+                    ? resolveName(head.getHeader().getNaming())
+                    : name);
       }
     }
     return state;
@@ -402,7 +408,8 @@ final class CopyPass {
     return TableNames.resolveNaming(replica.directory(), naming).getName();
   }
 
-  private ReplicaState publishSequence(LogFile last, Retention oldest, String sourceWarehouse, String name) {
+  private ReplicaState publishSequence(
+      LogFile last, Retention oldest, String sourceWarehouse, String name) {
     return replica.updateState(
         state ->
             state.getPublishedSequence() >= last.getSequence()

@@ -1,15 +1,17 @@
 package io.tablelog.client;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static io.tablelog.client.Blocking.awaitResult;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.ReplicaState;
+import io.tablelog.core.log.CorruptLogException;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogHint;
 import io.tablelog.core.log.StoreProbe;
@@ -26,8 +28,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
-import io.tablelog.core.format.Baseline;
-import io.tablelog.core.log.CorruptLogException;
 
 /**
  * The directory of a replica, and its state object. Until a promotion, two guards keep every
@@ -89,7 +89,8 @@ record Replica(ObjectStore warehouse, String directory) {
                     // A copier stores the guard before the state.
                     : fetchState()
                         .thenApply(
-                            state -> state.or(() -> Optional.of(ReplicaState.getDefaultInstance()))));
+                            state ->
+                                state.or(() -> Optional.of(ReplicaState.getDefaultInstance()))));
   }
 
   /** Returns the baseline that the log object at the published sequence of {@code state} names. */

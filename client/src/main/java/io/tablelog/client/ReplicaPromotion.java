@@ -5,18 +5,25 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.tablelog.client.Blocking.awaitResult;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.core.catalog.CatalogLog;
 import io.tablelog.core.catalog.CatalogState;
+import io.tablelog.core.catalog.DirectoryHead;
+import io.tablelog.core.catalog.ReplicaClaims;
 import io.tablelog.core.format.Fence;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.Promotion;
 import io.tablelog.core.format.ReplicaState;
+import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.format.TableNaming;
 import io.tablelog.core.log.FormatFeature;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.RetentionObjects;
-import io.tablelog.core.message.CatalogChange;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.Caller;
+import io.tablelog.core.service.Right;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.state.ControlState;
 import io.tablelog.core.state.LogPosition;
@@ -26,14 +33,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import io.tablelog.core.catalog.CatalogLog;
-import io.tablelog.core.catalog.DirectoryHead;
-import io.tablelog.core.catalog.ReplicaClaims;
-import io.tablelog.core.format.TableHeader;
-import io.tablelog.core.format.TableNaming;
-import io.tablelog.core.message.ReadRequest;
-import io.tablelog.core.service.Caller;
-import io.tablelog.core.service.Right;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -218,7 +217,8 @@ public final class ReplicaPromotion {
                   catalog.getEngines(),
                   directory -> new Replica(replica.warehouse(), directory).fetchGuardedState()));
       var unused =
-          awaitResult(name.equals(replica.directory()) ? CatalogLog.ignoreDenial(changed) : changed);
+          awaitResult(
+              name.equals(replica.directory()) ? CatalogLog.ignoreDenial(changed) : changed);
     }
   }
 

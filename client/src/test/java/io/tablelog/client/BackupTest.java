@@ -10,6 +10,9 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.StoredRetention;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.ReplicaState;
+import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.log.LogHint;
 import io.tablelog.core.runtime.Listings;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.storage.MemoryObjectStore;
@@ -32,14 +35,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import io.tablelog.core.format.ReplicaState;
-import io.tablelog.core.format.TableHeader;
-import io.tablelog.core.log.LogHint;
-import java.util.function.Predicate;
 
 @Tag("slow")
 class BackupTest extends DirectModeFixture {

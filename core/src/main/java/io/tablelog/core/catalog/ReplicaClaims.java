@@ -58,7 +58,8 @@ public final class ReplicaClaims {
   private CompletableFuture<CatalogState> attemptClaim(
       CatalogState state, String directory, String name) {
     // Earlier promotions recorded a name without ending the claim of the directory NAME.
-    boolean hasUnrecordedClaimant = !name.equals(directory) && TableNames.isValid(name) && state.findEntry(name).isEmpty();
+    boolean hasUnrecordedClaimant =
+        !name.equals(directory) && TableNames.isValid(name) && state.findEntry(name).isEmpty();
     Optional<String> other =
         (hasUnrecordedClaimant ? Optional.of(name) : state.findClaimant(name))
             .filter(claimant -> !claimant.equals(directory));
@@ -101,8 +102,7 @@ public final class ReplicaClaims {
             .filter(entry -> entry.getPendingNamesList().contains(name))
             .isPresent();
     if (replica.getTableName().equals(name) && (isPending || !replica.getPromotionId().isEmpty())) {
-      throw createConflict(
-          directory, name, "The promotion of %s/ has begun".formatted(claimant));
+      throw createConflict(directory, name, "The promotion of %s/ has begun".formatted(claimant));
     }
     return claims
         .log()
@@ -110,7 +110,9 @@ public final class ReplicaClaims {
             current -> {
               DirectoryEntry entry = createEntry(state, current, claimant, replica.getTableName());
               List<String> otherNames =
-                  entry.getPendingNamesList().stream().filter(other -> !other.equals(name)).toList();
+                  entry.getPendingNamesList().stream()
+                      .filter(other -> !other.equals(name))
+                      .toList();
               return NameClaims.listChange(
                   current,
                   entry.toBuilder().clearPendingNames().addAllPendingNames(otherNames).build());

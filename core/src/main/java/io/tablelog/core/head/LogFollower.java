@@ -9,6 +9,7 @@ import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogHint;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogSearch;
+import io.tablelog.core.log.ReplicaGuardException;
 import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
@@ -26,7 +27,6 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.tablelog.core.log.ReplicaGuardException;
 
 /** Holds the newest known state of one table, whose sequence only grows. Thread-safe. */
 public final class LogFollower {

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class SimulationTest {
   private static final int SEED_COUNT = 600;
-  private static final int GROUP_SEED_COUNT = 60;
+  private static final int GROUP_SEED_COUNT = 180;
 
   @Test
   void keepsThePromisesOnFixedSeeds() {
