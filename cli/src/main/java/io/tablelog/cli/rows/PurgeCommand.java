@@ -115,7 +115,10 @@ public final class PurgeCommand extends EngineCommand {
     }
   }
 
-  /** Returns whether anything but the retention keeps values in committed objects. */
+  /**
+   * Returns whether anything but the retention and delete markers keeps values in committed
+   * objects.
+   */
   private static boolean isBlocked(PurgeResult result) {
     return !result.complete()
         && (result.retainedUntil() == null
@@ -124,7 +127,8 @@ public final class PurgeCommand extends EngineCommand {
                 .anyMatch(
                     delay ->
                         delay.cause() != ErasureDelay.Cause.UNCOMMITTED_FILES
-                            && delay.cause() != ErasureDelay.Cause.IMPORTED_FILES));
+                            && delay.cause() != ErasureDelay.Cause.IMPORTED_FILES
+                            && delay.cause() != ErasureDelay.Cause.DELETE_MARKERS));
   }
 
   private static String describeResult(PurgeResult result) {

@@ -10,8 +10,10 @@ import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogRedaction;
 import io.tablelog.core.log.LogSearch;
+import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Listings;
+import io.tablelog.core.service.TableNames;
 import io.tablelog.core.state.ConsumedUploads;
 import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.LeasePins;
@@ -21,11 +23,15 @@ import io.tablelog.storage.ObjectInfo;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Computes the {@link ErasureBacklog} of one state. It writes nothing. */
@@ -51,15 +57,16 @@ record BacklogReader(
                                 last -> options.resolveRetention(last, stored))));
   }
 
-  CompletableFuture<ErasureBacklog> readBacklog(Optional<Instant> uploadCutoff) {
+  CompletableFuture<ErasureBacklog> readBacklog(
+      Optional<Instant> uploadCutoff, boolean searchesLog) {
     Instant cutoff = uploadCutoff.orElseGet(() -> getWallTime().minus(schedule.getPurgeAge()));
     List<Lease> leases = head.getLeases().values().stream().sorted(LeaseIds.OPENING_ORDER).toList();
     CompletableFuture<List<ErasureDelay>> delays =
         Futures.mapConcurrently(leases, CleanupContext.CONCURRENCY, this::findPinDelay)
             .thenCombine(
-                findUploadDelays(leases, cutoff),
+                findUploadDelays(leases, cutoff, searchesLog),
                 (pins, uploads) ->
-                    Stream.of(List.of(findFormatDelay()), pins, uploads)
+                    Stream.of(List.of(findFormatDelay(), findFenceDelay()), pins, uploads)
                         .flatMap(List::stream)
                         .flatMap(Optional::stream)
                         .toList())
@@ -139,6 +146,17 @@ record BacklogReader(
         : Optional.of(new ErasureDelay(ErasureDelay.Cause.FORMAT_VERSION_1, 0, message));
   }
 
+  private Optional<ErasureDelay> findFenceDelay() {
+    TableHeader header = head.getHeader();
+    String reference = TableNames.referToDirectory(engine.getName());
+    String message =
+        "The table %s is fenced, because its replica %s has been promoted, so deleted values stay in its files; run `tablelog drop %s`"
+            .formatted(reference, header.getFence().getReplicaLocation(), reference);
+    return header.hasFence() && header.hasDefinition()
+        ? Optional.of(new ErasureDelay(ErasureDelay.Cause.FENCED_TABLE, 0, message))
+        : Optional.empty();
+  }
+
   private CompletableFuture<Optional<ErasureDelay>> findPinDelay(Lease lease) {
     if (!lease.hasPinnedVersion() || getErasableSequence() <= getErasedSequence()) {
       return completedFuture(Optional.empty());
@@ -158,7 +176,7 @@ record BacklogReader(
   }
 
   private CompletableFuture<List<Optional<ErasureDelay>>> findUploadDelays(
-      List<Lease> leases, Instant cutoff) {
+      List<Lease> leases, Instant cutoff, boolean searchesLog) {
     return StoreClock.countOldObjects(
             leases.size(),
             index ->
@@ -169,15 +187,17 @@ record BacklogReader(
                 Futures.mapConcurrently(
                     leases.subList(0, count.intValue()),
                     CleanupContext.CONCURRENCY,
-                    lease -> findUploadDelay(lease, cutoff)));
+                    lease -> findUploadDelay(lease, cutoff, searchesLog)));
   }
 
-  private CompletableFuture<Optional<ErasureDelay>> findUploadDelay(Lease lease, Instant cutoff) {
+  private CompletableFuture<Optional<ErasureDelay>> findUploadDelay(
+      Lease lease, Instant cutoff, boolean searchesLog) {
     if (ExportErasure.protectsExports(lease)) {
       return completedFuture(Optional.empty());
     }
-    return countUncommittedObjects(Upload.DATA_PREFIX, lease, cutoff)
-        .thenCombine(countUncommittedObjects(Upload.METADATA_PREFIX, lease, cutoff), Long::sum)
+    return countUncommittedObjects(Upload.DATA_PREFIX, lease, cutoff, searchesLog)
+        .thenCombine(
+            countUncommittedObjects(Upload.METADATA_PREFIX, lease, cutoff, searchesLog), Long::sum)
         .thenApply(
             fileCount ->
                 fileCount == 0
@@ -191,20 +211,50 @@ record BacklogReader(
   }
 
   private CompletableFuture<Long> countUncommittedObjects(
-      String prefix, Lease lease, Instant cutoff) {
+      String prefix, Lease lease, Instant cutoff, boolean searchesLog) {
     AtomicLong fileCount = new AtomicLong();
+    List<ObjectInfo> consumedData = new ArrayList<>();
     return Listings.visitRange(
             engine.getStore(),
             prefix + lease.getId() + "/",
             "",
             null,
-            page ->
-                fileCount.addAndGet(
-                    page.stream()
-                        .filter(object -> !object.lastModified().isAfter(cutoff))
-                        .filter(object -> isUncommitted(object.key(), lease))
-                        .count()))
-        .thenApply(unused -> fileCount.get());
+            page -> {
+              for (ObjectInfo object : page) {
+                if (isUncommitted(object.key(), lease)) {
+                  fileCount.addAndGet(object.lastModified().isAfter(cutoff) ? 0 : 1);
+                } else if (searchesLog && Upload.parseDataKey(object.key()).isPresent()) {
+                  consumedData.add(object);
+                }
+              }
+            })
+        .thenCompose(unused -> countOmittedObjects(lease, consumedData, cutoff))
+        .thenApply(fileCount::addAndGet);
+  }
+
+  /** Counts the objects of consumed uploads that their commits omitted. */
+  private CompletableFuture<Long> countOmittedObjects(
+      Lease lease, List<ObjectInfo> consumedData, Instant cutoff) {
+    Set<String> keys =
+        consumedData.stream()
+            .filter(object -> !object.lastModified().isAfter(cutoff))
+            .map(ObjectInfo::key)
+            .collect(Collectors.toCollection(HashSet::new));
+    if (keys.isEmpty() || CommittedKeys.matchesDigest(lease, consumedData)) {
+      return completedFuture(0L);
+    }
+    // An input leaves with its version.
+    Set<Upload> inputs = new HashSet<>();
+    // The files of a staged list that is lost, or that a redaction has just replaced, stay counted.
+    return Futures.recoverFailure(
+            new CommittedKeys(engine).visitCommits(List.of(lease), keys::remove, inputs::add),
+            DamagedPartException.class,
+            damage -> completedFuture(null))
+        .thenApply(
+            unused ->
+                keys.stream()
+                    .filter(key -> !inputs.contains(Upload.parseKey(key).orElseThrow()))
+                    .count());
   }
 
   /** Cleanup deletes a staged object once it has committed. */

@@ -2,25 +2,18 @@ package io.tablelog.core.cleanup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.CleanupProgress;
-import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LogRecord;
-import io.tablelog.core.log.LogFile;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.state.ConsumedUploads;
 import io.tablelog.core.state.StagedObject;
 import io.tablelog.storage.ObjectInfo;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Lists each lease that closed since the last pass, and deletes its orphans. */
@@ -34,8 +27,7 @@ final class ClosedLeaseSweep {
   /** A lease's objects, split by whether a record consumed their upload. */
   private record Listing(Lease lease, List<ObjectInfo> consumedData, List<ObjectInfo> unconsumed) {
     boolean matchesDigest() {
-      return consumedData.stream().mapToLong(object -> Upload.hashKey(object.key())).sum()
-          == lease.getDataKeyDigest();
+      return CommittedKeys.matchesDigest(lease, consumedData);
     }
   }
 
@@ -132,45 +124,16 @@ final class ClosedLeaseSweep {
   /** Reads a lease's commits only if its consumed uploads hold other keys than they added. */
   private CompletableFuture<Void> deleteOrphans(List<Listing> listings) {
     Map<String, ObjectInfo> orphans = new LinkedHashMap<>();
-    RangeSet<Long> commitSequences = TreeRangeSet.create();
-    Set<Long> unmatchedLeaseIds = new HashSet<>();
+    List<Lease> unmatchedLeases = new ArrayList<>();
     for (Listing listing : listings) {
       listing.unconsumed().forEach(object -> orphans.put(object.key(), object));
       if (!listing.consumedData().isEmpty() && !listing.matchesDigest()) {
-        Lease lease = listing.lease();
         listing.consumedData().forEach(object -> orphans.put(object.key(), object));
-        commitSequences.add(
-            Range.closed(lease.getFirstCommitSequence(), lease.getLastCommitSequence()));
-        unmatchedLeaseIds.add(lease.getId());
+        unmatchedLeases.add(listing.lease());
       }
     }
-    return CleanupContext.runInOrder(
-            List.copyOf(commitSequences.asRanges()),
-            range ->
-                context
-                    .engine()
-                    .getLog()
-                    .visitRange(
-                        range.lowerEndpoint(),
-                        range.upperEndpoint(),
-                        file ->
-                            excludeAddedFiles(file, unmatchedLeaseIds, orphans)
-                                .thenApply(unused -> true)))
+    return new CommittedKeys(context.engine())
+        .visitCommits(unmatchedLeases, orphans::remove, input -> {})
         .thenCompose(unused -> context.deleter().deleteOrphans(List.copyOf(orphans.values())));
-  }
-
-  private CompletableFuture<Void> excludeAddedFiles(
-      LogFile file, Set<Long> leaseIds, Map<String, ObjectInfo> orphans) {
-    return CleanupContext.runInOrder(
-        file.getEntries().stream().filter(entry -> usesAnyLease(entry, leaseIds)).toList(),
-        entry ->
-            context.visitFiles(
-                entry.getData().getAdded(),
-                added -> added.listObjectPaths().forEach(orphans::remove)));
-  }
-
-  private static boolean usesAnyLease(Entry entry, Set<Long> leaseIds) {
-    return entry.getData().getUploadsList().stream()
-        .anyMatch(upload -> leaseIds.contains(upload.getLeaseId()));
   }
 }

@@ -2,6 +2,7 @@ package io.tablelog.core.cleanup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.expression.BoundPredicate;
@@ -69,6 +70,7 @@ final class DeletedValueSearch {
   private long lastDeletionSequence;
   private long sequence;
   private boolean hasLiveFiles;
+  private Optional<Instant> lastDigestTime = Optional.empty();
 
   DeletedValueSearch(BacklogReader reader, DeletedValues.Query query) {
     this.reader = reader;
@@ -110,7 +112,14 @@ final class DeletedValueSearch {
                     time.plus(reader.schedule().retention()).plus(EXPIRY_MARGIN),
                     new RemovedImports(
                         List.copyOf(importLocations), List.copyOf(removedImportPaths)),
-                    hasLiveFiles));
+                    hasLiveFiles,
+                    findDigestExpiryTime()));
+  }
+
+  private Optional<Instant> findDigestExpiryTime() {
+    ErasureSchedule schedule = reader.schedule();
+    return lastDigestTime.map(
+        time -> time.plus(schedule.getPurgeAge()).plus(schedule.retention()).plus(EXPIRY_MARGIN));
   }
 
   private CompletableFuture<Void> searchLog() {
@@ -215,11 +224,7 @@ final class DeletedValueSearch {
     Map<Long, Boolean> isLaterByHash = new HashMap<>();
     for (DataFile file : removed) {
       long hash = FileRedaction.getContentHash(file);
-      isLaterByHash.put(
-          hash,
-          laterVectorHashes.remove(hash)
-              || file.getDeletedRowCount() == 0
-              || MarkerFiles.holdsDigests(file));
+      isLaterByHash.put(hash, laterVectorHashes.remove(hash) || file.getDeletedRowCount() == 0);
     }
     boolean removesEarlierVector = isLaterByHash.containsValue(false);
     if (removesEarlierVector) {
@@ -309,7 +314,10 @@ final class DeletedValueSearch {
                 .thenCompose(
                     page -> {
                       token[0] = page.resumeToken();
-                      return page.files().stream().anyMatch(this::hasEarlierVector)
+                      List<DataFile> earlier =
+                          page.files().stream().filter(this::hasEarlierVector).toList();
+                      earlier.stream().filter(MarkerFiles::holdsDigests).forEach(this::addDigests);
+                      return !earlier.stream().allMatch(MarkerFiles::holdsDigests)
                           ? completedFuture(true)
                           : storesDroppedColumn(page.files());
                     })
@@ -322,8 +330,13 @@ final class DeletedValueSearch {
 
   private boolean hasEarlierVector(DataFile file) {
     return file.getDeletedRowCount() > 0
-        && !MarkerFiles.holdsDigests(file)
         && !laterVectorHashes.contains(FileRedaction.getContentHash(file));
+  }
+
+  private void addDigests(DataFile file) {
+    Instant time =
+        Instant.ofEpochMilli(file.findDeletionVector().orElseThrow().oldestDeletionTimeMs());
+    lastDigestTime = Optional.of(Comparators.max(time, lastDigestTime.orElse(time)));
   }
 
   private CompletableFuture<Boolean> storesDroppedColumn(List<DataFile> files) {

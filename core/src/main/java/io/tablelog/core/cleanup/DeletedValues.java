@@ -2,6 +2,7 @@ package io.tablelog.core.cleanup;
 
 import io.tablelog.core.file.DataFile;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param sequence no object but a live file holds them once erasure has passed this log object
  * @param expiryTime when the retention stops protecting the versions before that object
  * @param imports the imported files that may hold them
- * @param hasLiveFiles whether a file of the head may hold them
+ * @param hasLiveFiles whether a file of the head may hold them, other than as digests
+ * @param digestExpiryTime if delete markers of the head have digests of such keys, when those
+ *     markers and then the versions with them will have expired
  */
 public record DeletedValues(
     long headSequence,
@@ -22,7 +25,8 @@ public record DeletedValues(
     long sequence,
     Instant expiryTime,
     RemovedImports imports,
-    boolean hasLiveFiles) {
+    boolean hasLiveFiles,
+    Optional<Instant> digestExpiryTime) {
   /**
    * The parameters of a search.
    *
@@ -38,6 +42,11 @@ public record DeletedValues(
 
   /** Returns whether the values have left all committed objects. */
   public boolean isErased() {
+    return isErasedExceptForDigests() && digestExpiryTime.isEmpty();
+  }
+
+  /** Like {@link #isErased}, but ignores the digests in the head's delete markers. */
+  public boolean isErasedExceptForDigests() {
     return !hasLiveFiles && sequence <= erasedSequence;
   }
 }

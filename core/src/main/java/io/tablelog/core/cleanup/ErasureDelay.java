@@ -30,6 +30,10 @@ public record ErasureDelay(Cause cause, long leaseId, String message) {
      * An adopted source has objects that no version lists, such as its metadata. Only a purge
      * reports this.
      */
-    SOURCE_FILES
+    SOURCE_FILES,
+    /** The table's replica has been promoted, so no commit can rewrite the table's files. */
+    FENCED_TABLE,
+    /** Delete markers keep digests of deleted keys until they expire. Only a purge reports this. */
+    DELETE_MARKERS
   }
 }

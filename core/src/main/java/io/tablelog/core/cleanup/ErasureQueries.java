@@ -19,7 +19,17 @@ public final class ErasureQueries {
   public static CompletableFuture<ErasureBacklog> readBacklog(
       TableEngine engine, CleanupOptions options, Optional<Instant> uploadCutoff) {
     return BacklogReader.openReader(engine, options)
-        .thenCompose(reader -> reader.readBacklog(uploadCutoff));
+        .thenCompose(reader -> reader.readBacklog(uploadCutoff, /* searchesLog= */ true));
+  }
+
+  /**
+   * Like {@link #readBacklog} without a cutoff, but omits the files of failed tasks, whose search
+   * can read the log of a lease's whole lifetime.
+   */
+  public static CompletableFuture<ErasureBacklog> readPartialBacklog(
+      TableEngine engine, CleanupOptions options) {
+    return BacklogReader.openReader(engine, options)
+        .thenCompose(reader -> reader.readBacklog(Optional.empty(), /* searchesLog= */ false));
   }
 
   /**

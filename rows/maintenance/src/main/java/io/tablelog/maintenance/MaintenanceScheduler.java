@@ -112,7 +112,7 @@ final class MaintenanceScheduler implements AutoCloseable {
 
   void startScheduling() {
     if (settings.tableName().isPresent()) {
-      monitorExecutor.execute(() -> activateTable(settings.tableName().get(), stepExecutor));
+      repeatCheck("resolve the table's name", this::activateNamedTables);
     } else {
       repeatCheck("read the servers' activity", this::activateCommittedTables);
       repeatCheck("list the warehouse", this::listTablesIfDue);
@@ -138,6 +138,17 @@ final class MaintenanceScheduler implements AutoCloseable {
         List.of(firstStepExecutor, stepExecutor, batchExecutor, probeBatchExecutor)) {
       var unused = Uninterruptibles.awaitTerminationUninterruptibly(executor, CLOSE_TIMEOUT);
     }
+  }
+
+  /** A table that has had the name stays active after a rename or a drop. */
+  private void activateNamedTables() {
+    if (System.nanoTime() - nextListingNanos < 0) {
+      return;
+    }
+    nextListingNanos = System.nanoTime() + settings.interval().toNanos();
+    NamedDirectories.listDirectories(catalog, settings).stream()
+        .filter(knownNames::add)
+        .forEach(directory -> activateTable(directory, stepExecutor));
   }
 
   private void activateCommittedTables() {

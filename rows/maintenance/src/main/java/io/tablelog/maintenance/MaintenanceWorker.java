@@ -5,7 +5,6 @@ import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicate;
-import io.tablelog.core.service.TableNames;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionScope;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 
 /**
  * Compacts, purges and cleans the tables of a warehouse. It holds nothing that the tables lack, so
@@ -139,18 +139,18 @@ public final class MaintenanceWorker implements AutoCloseable {
   }
 
   private List<String> listNames() {
-    return settings
-        .tableName()
-        .map(List::of)
-        .orElseGet(() -> Transfers.awaitResult(catalog.getAsync().listTableDirectories()));
+    if (settings.tableName().isEmpty()) {
+      return Transfers.awaitResult(catalog.getAsync().listTableDirectories());
+    }
+    return Stream.concat(
+            NamedDirectories.listDirectories(catalog, settings).stream(), tables.keySet().stream())
+        .distinct()
+        .toList();
   }
 
   private TableMaintenance createMaintenance(String name) {
     return new TableMaintenance(
-        catalog,
-        name,
-        settings.tableName().orElseGet(() -> TableNames.referToDirectory(name)),
-        this::createCompactor);
+        catalog, name, settings.tableName().orElse(name), this::createCompactor);
   }
 
   private Compactor createCompactor(Table table) {

@@ -3,6 +3,7 @@ package io.tablelog.maintenance;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.Catalog;
@@ -32,6 +33,9 @@ import io.tablelog.parquet.store.FileStores;
 import io.tablelog.sequencer.MarkerEraser;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -60,6 +64,7 @@ final class PurgeJob {
   private static final int MAX_REWRITE_ATTEMPT_COUNT = 4;
 
   private final Catalog catalog;
+  private final String name;
   private final String directory;
   private final String reference;
   private final CleanupOptions options;
@@ -73,6 +78,7 @@ final class PurgeJob {
   private long rewrittenFileCount;
   private long deletedObjectCount;
   private long busyPartitionCount;
+  private boolean isFenced;
 
   /**
    * @param requestedVersion the last version whose deletions are erased; by default the head's
@@ -86,6 +92,7 @@ final class PurgeJob {
       GroupCopier copier) {
     checkArgument(!options.dryRun(), "A purge cannot be a dry run");
     this.catalog = catalog;
+    this.name = name;
     this.directory = catalog.resolveDirectory(name);
     this.reference = TableNames.referToDirectory(directory);
     this.options = options.withFullSweep(true).withErasesNow(true);
@@ -95,6 +102,7 @@ final class PurgeJob {
     // This also rejects a retention below the table's, before any file is rewritten.
     ErasureBacklog backlog = readBacklog();
     this.retention = backlog.retention();
+    this.isFenced = hasDelay(backlog, ErasureDelay.Cause.FENCED_TABLE);
     this.version = requestedVersion.orElse(backlog.version());
     checkArgument(
         requestedVersion.isEmpty() || (version >= 1 && version <= backlog.version()),
@@ -121,7 +129,7 @@ final class PurgeJob {
     return result;
   }
 
-  private PurgeResult eraseExpiredValues() {
+  private PurgeResult eraseExpiredValues() throws InterruptedException {
     runCleanup();
     // A restore can add the inputs of the rewrite again until erasure has passed them.
     DeletedValues values = findDeletedValues();
@@ -137,7 +145,9 @@ final class PurgeJob {
     return createResult(
         values,
         isErased,
-        isErased || hasDelay(ErasureDelay.Cause.DROPPED_TABLE) ? null : expiryTime);
+        isErased || hasDelay(ErasureDelay.Cause.DROPPED_TABLE)
+            ? null
+            : Comparators.max(expiryTime, values.digestExpiryTime().orElse(expiryTime)));
   }
 
   private PurgeResult eraseAfterRetention() throws InterruptedException {
@@ -146,19 +156,20 @@ final class PurgeJob {
       Thread.sleep(retention.toMillis());
       boolean hasAdvanced = awaitErasure(sequence);
       DeletedValues values = findDeletedValues();
-      boolean isComplete = hasAdvanced && round >= MIN_ROUND_COUNT && values.isErased();
-      if (isComplete
-          || !hasAdvanced
+      if (hasAdvanced && round >= MIN_ROUND_COUNT && values.isErasedExceptForDigests()) {
+        return createResult(values, values.isErased(), values.digestExpiryTime().orElse(null));
+      }
+      if (!hasAdvanced
           || round == MAX_ROUND_COUNT
           || (round >= MIN_ROUND_COUNT && values.hasLiveFiles() && isRewriteBlocked())) {
-        return createResult(values, isComplete, /* retainedUntil= */ null);
+        return createResult(values, /* isErased= */ false, /* retainedUntil= */ null);
       }
       rewriteLiveFiles(values, Predicates.alwaysTrue());
     }
   }
 
   private boolean isRewriteBlocked() {
-    return busyPartitionCount > 0 || rewriteFailure != null;
+    return busyPartitionCount > 0 || rewriteFailure != null || isFenced;
   }
 
   private DeletedValues findDeletedValues() {
@@ -186,16 +197,21 @@ final class PurgeJob {
   @CanIgnoreReturnValue
   private DeletedValues rewriteLiveFiles(DeletedValues values, Predicate priorityFilter) {
     if (!values.hasLiveFiles()) {
-      return values;
+      if (values.digestExpiryTime().isEmpty()) {
+        return values;
+      }
+      // This removes the markers that have expired.
+      rewriteFiles(CompactionScope.DUE_PURGES, Predicates.alwaysTrue());
+      return findDeletedValues();
     }
     if (!priorityFilter.equals(Predicates.alwaysTrue())) {
       try {
-        rewriteFiles(priorityFilter);
+        rewriteFiles(CompactionScope.DELETED_ROWS, priorityFilter);
       } catch (IllegalArgumentException ignored) {
         // A column of the filter has been altered. The next rewrite includes these files.
       }
     }
-    rewriteFiles(Predicates.alwaysTrue());
+    rewriteFiles(CompactionScope.DELETED_ROWS, Predicates.alwaysTrue());
     DeletedValues remaining = findDeletedValues();
     // A restore or a late commit may have added markers.
     return remaining.hasLiveFiles() && eraseMarkerKeys() ? findDeletedValues() : remaining;
@@ -210,8 +226,9 @@ final class PurgeJob {
     return fileCount > 0;
   }
 
-  private void rewriteFiles(Predicate filter) {
-    rewriteWithRetries(table -> runCompactor(table, filter))
+  private void rewriteFiles(CompactionScope scope, Predicate filter) {
+    CompactionOptions rewrite = CompactionOptions.DEFAULT.withScope(scope).withFilter(filter);
+    rewriteWithRetries(table -> runCompactor(table, rewrite))
         .ifPresent(
             result -> {
               rewrittenFileCount += result.removed().fileCount();
@@ -220,6 +237,9 @@ final class PurgeJob {
   }
 
   private <T> Optional<T> rewriteWithRetries(Function<Table, T> rewrite) {
+    if (isFenced) {
+      return Optional.empty();
+    }
     for (int attemptCount = 1; ; attemptCount++) {
       try {
         return applyToTable(rewrite);
@@ -235,9 +255,7 @@ final class PurgeJob {
     }
   }
 
-  private CompactionResult runCompactor(Table table, Predicate filter) {
-    CompactionOptions rewrite =
-        CompactionOptions.DEFAULT.withScope(CompactionScope.DELETED_ROWS).withFilter(filter);
+  private CompactionResult runCompactor(Table table, CompactionOptions rewrite) {
     rewriteFailure = null;
     try {
       return Compactors.createCompactor(table, fileStores, rewrite, copier, ProgressListener.NONE)
@@ -284,30 +302,98 @@ final class PurgeJob {
   }
 
   private boolean hasDelay(ErasureDelay.Cause cause) {
-    return readBacklog().delays().stream().anyMatch(delay -> delay.cause() == cause);
+    return hasDelay(readBacklog(), cause);
   }
 
+  private static boolean hasDelay(ErasureBacklog backlog, ErasureDelay.Cause cause) {
+    return backlog.delays().stream().anyMatch(delay -> delay.cause() == cause);
+  }
+
+  /** Omits the uncommitted files, which only the result needs. */
   private ErasureBacklog readBacklog() {
-    return catalog.getErasureBacklog(reference, options, startTime);
+    return catalog.getErasureBacklog(reference, options, Instant.EPOCH);
   }
 
   private PurgeResult createResult(
-      DeletedValues values, boolean isErased, @Nullable Instant retainedUntil) {
+      DeletedValues values, boolean isErased, @Nullable Instant retainedUntil)
+      throws InterruptedException {
+    List<ErasureDelay> predecessors = new ArrayList<>();
+    boolean arePredecessorsErased = purgePredecessors(predecessors);
+    ErasureBacklog backlog = catalog.getErasureBacklog(reference, options, startTime);
+    boolean needsRewrite = values.hasLiveFiles() || values.digestExpiryTime().isPresent();
+    boolean isBlockedByFence = needsRewrite && hasDelay(backlog, ErasureDelay.Cause.FENCED_TABLE);
     Optional<ErasureDelay> standaloneExport =
         new StandaloneExports(catalog.getObjectStore()).findDelay(directory);
     Optional<ErasureDelay> sourceFiles = SourceFileSearch.findDelay(catalog, reference);
     return new PurgeResult(
-        isErased && standaloneExport.isEmpty() && sourceFiles.isEmpty(),
+        isErased && arePredecessorsErased && standaloneExport.isEmpty() && sourceFiles.isEmpty(),
         version,
         rewrittenFileCount,
         deletedObjectCount,
         values.hasLiveFiles() ? busyPartitionCount : 0,
-        retainedUntil,
+        isBlockedByFence ? null : retainedUntil,
         Streams.concat(
-                readBacklog().delays().stream(),
+                backlog.delays().stream()
+                    .filter(
+                        delay -> needsRewrite || delay.cause() != ErasureDelay.Cause.FENCED_TABLE),
+                values
+                    .digestExpiryTime()
+                    .filter(time -> !isBlockedByFence)
+                    .map(PurgeJob::describeMarkerDelay)
+                    .stream(),
+                predecessors.stream(),
                 catalog.describeImportedFiles(reference, values).stream(),
                 standaloneExport.stream(),
                 sourceFiles.stream())
             .toList());
+  }
+
+  /**
+   * Purges the tables in other directories that were dropped with this table's name, each under its
+   * own retention. Adds their delays to {@code delays}, and returns whether all are complete.
+   */
+  private boolean purgePredecessors(List<ErasureDelay> delays) throws InterruptedException {
+    boolean isComplete = true;
+    for (String other : NamedDirectories.listDroppedDirectories(catalog, name)) {
+      if (other.equals(directory)) {
+        continue;
+      }
+      String otherReference = TableNames.referToDirectory(other);
+      PurgeResult result =
+          new PurgeJob(
+                  catalog,
+                  otherReference,
+                  OptionalLong.empty(),
+                  CleanupOptions.DEFAULT,
+                  fileStores,
+                  copier)
+              .runPurge(Predicates.alwaysTrue());
+      deletedObjectCount += result.deletedObjectCount();
+      if (!result.complete()) {
+        isComplete = false;
+        Instant time = result.retainedUntil();
+        delays.add(
+            new ErasureDelay(
+                ErasureDelay.Cause.DROPPED_TABLE,
+                0,
+                "The table that was dropped as %s in the directory %s %s"
+                    .formatted(
+                        name,
+                        otherReference,
+                        time == null
+                            ? "is not erased; run `tablelog purge %s`".formatted(otherReference)
+                            : "is retained until " + time.truncatedTo(ChronoUnit.SECONDS))));
+      }
+      delays.addAll(result.delays());
+    }
+    return isComplete;
+  }
+
+  private static ErasureDelay describeMarkerDelay(Instant expiryTime) {
+    return new ErasureDelay(
+        ErasureDelay.Cause.DELETE_MARKERS,
+        0,
+        "Delete markers keep digests of deleted keys until %s, so that late changes are ignored"
+            .formatted(expiryTime.truncatedTo(ChronoUnit.SECONDS)));
   }
 }

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param version the last version whose deletions the purge covers, for {@link
  *     MaintenanceWorker#resumePurge}
  * @param busyPartitionCount the partitions that other jobs kept from being rewritten
- * @param retainedUntil when the retention stops protecting the last of those values; null if the
- *     purge waited for that time
+ * @param retainedUntil when the retention and delete markers stop protecting the last of those
+ *     values; null if the purge waited for that time
  */
 public record PurgeResult(
     boolean complete,

@@ -8,7 +8,9 @@ import io.tablelog.client.TableDroppedException;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.client.TablelogException;
 import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.log.LogHint;
+import io.tablelog.core.service.TableNames;
 import io.tablelog.jobs.compaction.CompactionBacklog;
 import io.tablelog.jobs.compaction.CompactionResult;
 import io.tablelog.jobs.compaction.Compactor;
@@ -40,7 +42,10 @@ final class TableMaintenance {
   private final Catalog catalog;
   private final String name;
 
-  /** How the catalog finds the table: by its name, or by its directory. */
+  /** The table in the status: the name that the worker was given, or else the directory. */
+  private final String statusName;
+
+  /** Refers to the directory {@code name}, so that a rename does not change the table. */
   private final String reference;
 
   private final Function<Table, Compactor> createCompactor;
@@ -57,14 +62,18 @@ final class TableMaintenance {
   private long version;
   private volatile long stepNanos = System.nanoTime();
 
-  /** The head of a table that only a migration may change, or else null. */
+  /** The head of a table that is fenced or that only a migration may change, or else null. */
   private @Nullable Snapshot followingHead;
 
+  /** Present once the table's fence has refused a commit. */
+  private Optional<ErasureDelay> fence = Optional.empty();
+
   TableMaintenance(
-      Catalog catalog, String name, String reference, Function<Table, Compactor> createCompactor) {
+      Catalog catalog, String name, String statusName, Function<Table, Compactor> createCompactor) {
     this.catalog = catalog;
     this.name = name;
-    this.reference = reference;
+    this.statusName = statusName;
+    this.reference = TableNames.referToDirectory(name);
     this.createCompactor = createCompactor;
   }
 
@@ -179,7 +188,7 @@ final class TableMaintenance {
     } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
       if (!Thread.currentThread().isInterrupted()) {
         failureCount.incrementAndGet();
-        LOG.warn("Maintenance of table {} failed: {}", name, e.toString());
+        LOG.warn("Maintenance of table {} failed: {}", statusName, e.toString());
       }
       return Optional.of(
           e instanceof RuntimeException failure ? failure : new TablelogException(e.toString(), e));
@@ -195,7 +204,7 @@ final class TableMaintenance {
 
   private MaintenanceStatus createStatus(CompactionBacklog current) {
     return new MaintenanceStatus(
-        getName(),
+        statusName,
         removedFileCount.get(),
         addedFileCount.get(),
         addedByteCount.get(),
@@ -220,9 +229,24 @@ final class TableMaintenance {
       recordResult(e.getResult());
       throw e;
     } catch (TableNotFoundException | TableDroppedException e) {
+      // The log refuses the commits of a fenced table like those of a dropped one.
+      fence = e instanceof TableDroppedException ? findFence() : Optional.empty();
+      backlog =
+          fence.isPresent() && loaded != null ? loaded.readBacklog() : CompactionBacklog.EMPTY;
       loaded = null;
-      backlog = CompactionBacklog.EMPTY;
     }
+    if (fence.isPresent() && backlog.purgeDeadline().isPresent()) {
+      throw new TablelogException(fence.get().message(), /* cause= */ null);
+    }
+  }
+
+  private Optional<ErasureDelay> findFence() {
+    return catalog
+        .getErasureBacklog(reference, CleanupOptions.DEFAULT, Instant.EPOCH)
+        .delays()
+        .stream()
+        .filter(delay -> delay.cause() == ErasureDelay.Cause.FENCED_TABLE)
+        .findFirst();
   }
 
   private void loadCompactor() {
@@ -233,7 +257,7 @@ final class TableMaintenance {
     Table table = catalog.loadTable(reference);
     Snapshot head = table.getSnapshot();
     recordHead(head);
-    if (head.findFollowedSource().isPresent()) {
+    if (head.findFollowedSource().isPresent() || fence.isPresent()) {
       followingHead = head;
     } else {
       Compactor compactor = createCompactor.apply(table);
@@ -251,6 +275,7 @@ final class TableMaintenance {
               ? Duration.between(head.getTimestamp(), catalog.getClock().instant())
               : Duration.ZERO;
       version = head.getVersion();
+      fence = Optional.empty();
       changedNanos =
           System.nanoTime()
               - Comparators.max(Duration.ZERO, Comparators.min(age, IdleRecord.MAX_PERIOD))

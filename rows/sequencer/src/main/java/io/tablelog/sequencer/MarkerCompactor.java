@@ -10,8 +10,10 @@ import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.PrimaryKey;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.jobs.compaction.MarkerTimes;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.write.WriterOptions;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
@@ -44,8 +46,7 @@ final class MarkerCompactor {
     if (planMerges(table.getDefinition(), table.getSnapshot().scanFiles(predicate)).isEmpty()) {
       return;
     }
-    try (Transaction transaction = table.beginTransaction()) {
-
+    try (Transaction transaction = table.beginTransaction(MarkerCopier.getLeaseTimeout(table))) {
       List<List<DataFile>> merges =
           planMerges(transaction.getDefinition(), transaction.scanFilesForCompaction(predicate));
       if (!merges.isEmpty()) {
@@ -68,15 +69,19 @@ final class MarkerCompactor {
     if (candidates.size() < FAN_IN) {
       return List.of();
     }
-    ToLongFunction<DataFile> ageWindows =
+    ToLongFunction<Instant> ageWindows =
         MarkerCopier.loadAgeWindows(table.getObjectStore(), definition);
+    // The lifetime of a merged file counts from the merge, so only recent files may be merged.
+    long currentWindow = ageWindows.applyAsLong(table.getClock().instant());
     return candidates.stream()
+        .filter(
+            file -> ageWindows.applyAsLong(MarkerTimes.getRecordedTime(file)) >= currentWindow - 1)
         .collect(
             Collectors.groupingBy(
                 file ->
                     new Tier(
                         file.getPartition(),
-                        ageWindows.applyAsLong(file),
+                        ageWindows.applyAsLong(MarkerTimes.getRecordedTime(file)),
                         computeSizeClass(file.getPhysicalRowCount()))))
         .values()
         .stream()

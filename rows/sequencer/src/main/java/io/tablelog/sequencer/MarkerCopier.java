@@ -1,11 +1,14 @@
 package io.tablelog.sequencer;
 
+import com.google.common.collect.Comparators;
+import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.cleanup.ErasureSchedule;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableDefinitionCodec;
+import io.tablelog.jobs.compaction.MarkerTimes;
 import io.tablelog.parquet.batch.LongVector;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
@@ -18,8 +21,10 @@ import io.tablelog.sequencer.index.KeySet;
 import io.tablelog.sequencer.index.StoredRow;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import org.roaringbitmap.RoaringBitmap;
@@ -28,6 +33,8 @@ import org.roaringbitmap.RoaringBitmap;
 final class MarkerCopier {
   /** Merging shortens a marker's lifetime by at most this fraction of the table's purge age. */
   private static final int AGE_WINDOW_DIVISOR = 20;
+
+  private static final Duration MAX_LEASE_TIMEOUT = Duration.ofMinutes(1);
 
   private final Transaction transaction;
   private final ObjectStore store;
@@ -43,25 +50,35 @@ final class MarkerCopier {
     vectors = new DeletionVectorWriter(store, transaction.getFileAllocator()::allocateVectorPath);
   }
 
-  /** A copy expires with its oldest marker, so only files with the same result may be merged. */
-  static ToLongFunction<DataFile> loadAgeWindows(ObjectStore store, TableDefinition definition) {
+  /** Returns the timeout of a copy's transaction, whose pin outlasts a killed process. */
+  static Duration getLeaseTimeout(Table table) {
+    return Comparators.min(table.getLeaseTimeout(), MAX_LEASE_TIMEOUT);
+  }
+
+  /** A copy expires with its oldest marker, so only times with the same result may be merged. */
+  static ToLongFunction<Instant> loadAgeWindows(ObjectStore store, TableDefinition definition) {
     Duration purgeAge =
         Transfers.awaitResult(
                 ErasureSchedule.loadSchedule(
                     store, TableDefinitionCodec.encodeDefinition(definition)))
             .getPurgeAge();
     long windowMs = 1 + purgeAge.toMillis() / AGE_WINDOW_DIVISOR;
-    return file -> getDeletionTimeMs(file) / windowMs;
+    return time -> time.toEpochMilli() / windowMs;
   }
 
   void copyKeys(List<DataFile> inputs, WriterOptions options) {
     try (var markers =
         MarkerWriter.createForKeys(definition, store, transaction.getFileAllocator(), options)) {
-      copyMarkers(inputs, new KeySet(definition.getKeyFields()), rows -> rows, markers);
+      copyMarkers(
+          inputs,
+          new KeySet(definition.getKeyFields()),
+          rows -> rows,
+          MarkerTimes::getRecordedTime,
+          markers);
     }
   }
 
-  void copyDigests(List<DataFile> inputs) {
+  void copyDigests(List<DataFile> inputs, Function<DataFile, Instant> getDeletionTime) {
     KeyDigests hasher = new KeyDigests(definition.getKeyFields());
     RowBatch digests = new RowBatch(KeyDigests.COLUMNS.subList(0, 1));
     try (var markers =
@@ -76,6 +93,7 @@ final class MarkerCopier {
             }
             return digests;
           },
+          getDeletionTime,
           markers);
     }
   }
@@ -88,7 +106,11 @@ final class MarkerCopier {
 
   /** Keeps the highest sequence value of each of the keys that {@code getKeys} returns. */
   private void copyMarkers(
-      List<DataFile> inputs, KeySet keys, UnaryOperator<RowBatch> getKeys, MarkerWriter markers) {
+      List<DataFile> inputs,
+      KeySet keys,
+      UnaryOperator<RowBatch> getKeys,
+      Function<DataFile, Instant> getDeletionTime,
+      MarkerWriter markers) {
     List<Field> columns = ChangeBatch.listAddressColumns(definition);
     long[] sequences =
         new long[Math.toIntExact(inputs.stream().mapToLong(DataFile::getPhysicalRowCount).sum())];
@@ -111,12 +133,8 @@ final class MarkerCopier {
       markers.writeMarker(keys, keyNumber, sequences[keyNumber]);
     }
     long oldestTimeMs =
-        inputs.stream().mapToLong(MarkerCopier::getDeletionTimeMs).min().orElseThrow();
+        inputs.stream().map(getDeletionTime).mapToLong(Instant::toEpochMilli).min().orElseThrow();
     transaction.removeFiles(inputs);
     transaction.addFiles(markers.finishFiles(vectors, oldestTimeMs));
-  }
-
-  private static long getDeletionTimeMs(DataFile file) {
-    return file.findDeletionVector().orElseThrow().oldestDeletionTimeMs();
   }
 }

@@ -10,8 +10,11 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.FileGroups;
+import io.tablelog.jobs.compaction.MarkerTimes;
 import io.tablelog.parquet.store.FileStores;
+import java.time.Instant;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
@@ -37,7 +40,7 @@ public final class MarkerEraser {
       return 0;
     }
     for (int attemptCount = 1; ; attemptCount++) {
-      try (Transaction transaction = table.beginTransaction()) {
+      try (Transaction transaction = table.beginTransaction(MarkerCopier.getLeaseTimeout(table))) {
         return replaceFiles(transaction);
       } catch (CommitConflictException conflict) {
         if (attemptCount == MAX_ATTEMPT_COUNT) {
@@ -53,11 +56,15 @@ public final class MarkerEraser {
     List<DataFile> files = listFiles(table.getSnapshotAt(transaction.getSnapshot().getVersion()));
     TableDefinition definition = transaction.getDefinition();
     MarkerCopier copier = new MarkerCopier(transaction, table.getObjectStore(), fileStores);
-    ToLongFunction<DataFile> ageWindows =
+    MarkerTimes times = new MarkerTimes(table.getObjectStore());
+    times.prefetchTimes(files);
+    Instant now = table.getClock().instant();
+    Function<DataFile, Instant> getDeletionTime = file -> times.resolveDeletionTime(file, now);
+    ToLongFunction<Instant> ageWindows =
         MarkerCopier.loadAgeWindows(table.getObjectStore(), definition);
     files.stream()
         .filter(file -> hasEffect(file, definition))
-        .collect(Collectors.groupingBy(ageWindows::applyAsLong))
+        .collect(Collectors.groupingBy(getDeletionTime.andThen(ageWindows::applyAsLong)))
         .values()
         .stream()
         .flatMap(
@@ -65,7 +72,7 @@ public final class MarkerEraser {
                 FileGroups.splitByWeight(
                     window, DataFile::getPhysicalRowCount, MAX_MERGED_ROW_COUNT)
                     .stream())
-        .forEach(copier::copyDigests);
+        .forEach(inputs -> copier.copyDigests(inputs, getDeletionTime));
     transaction.removeFiles(files.stream().filter(file -> !hasEffect(file, definition)).toList());
     copier.commitCopies();
     return files.size();

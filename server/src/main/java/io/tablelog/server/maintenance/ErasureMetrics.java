@@ -9,6 +9,7 @@ import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.Erasure;
 import io.tablelog.core.state.TableState;
 import io.tablelog.server.metrics.ServerMetrics;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -21,9 +22,11 @@ import org.slf4j.LoggerFactory;
 /** The erasure backlog of each table, as this server last read it. Thread-safe. */
 final class ErasureMetrics {
   private static final Logger LOG = LoggerFactory.getLogger(ErasureMetrics.class);
+  private static final long SECONDS_PER_DAY = Duration.ofDays(1).toSeconds();
 
   private final Map<String, ErasureBacklog> backlogs = new ConcurrentSkipListMap<>();
   private final Map<String, Progress> progressByTable = new ConcurrentHashMap<>();
+  private final Map<String, Long> searchDays = new ConcurrentHashMap<>();
 
   private record Progress(long erasedSequence, boolean hasBacklog) {
     static final Progress INITIAL = new Progress(0, false);
@@ -62,7 +65,7 @@ final class ErasureMetrics {
 
   /** Reads the backlog of the table of {@code engine}, and logs each new delay. */
   CompletableFuture<Void> updateBacklog(TableEngine engine, CleanupOptions options) {
-    return ErasureQueries.readBacklog(engine, options, /* uploadCutoff= */ Optional.empty())
+    return readBacklog(engine, options)
         .thenAccept(
             backlog -> {
               ErasureBacklog previous = backlogs.put(engine.getName(), backlog);
@@ -77,6 +80,27 @@ final class ErasureMetrics {
             });
   }
 
+  /** Searches for the files of failed tasks once a day, and whenever they may be a known delay. */
+  private CompletableFuture<ErasureBacklog> readBacklog(
+      TableEngine engine, CleanupOptions options) {
+    String name = engine.getName();
+    long day = engine.getParts().getScheduler().getWallTime().getEpochSecond() / SECONDS_PER_DAY;
+    ErasureBacklog previous = backlogs.get(name);
+    boolean isSearched =
+        previous != null
+            && searchDays.getOrDefault(name, -1L) == day
+            && previous.delays().stream()
+                .noneMatch(delay -> delay.cause() == ErasureDelay.Cause.UNCOMMITTED_FILES);
+    return isSearched
+        ? ErasureQueries.readPartialBacklog(engine, options)
+        : ErasureQueries.readBacklog(engine, options, /* uploadCutoff= */ Optional.empty())
+            .thenApply(
+                backlog -> {
+                  searchDays.put(name, day);
+                  return backlog;
+                });
+  }
+
   /** Drops the series of an idle table, unless they show work that erasure still owes. */
   void removeTableWithoutBacklog(String name) {
     ErasureBacklog backlog = backlogs.get(name);
@@ -89,5 +113,6 @@ final class ErasureMetrics {
   void removeTable(String name) {
     backlogs.remove(name);
     progressByTable.remove(name);
+    searchDays.remove(name);
   }
 }

@@ -82,6 +82,7 @@ public final class Compactor {
   private final UnreadableFiles unreadableFiles = new UnreadableFiles();
   private final PartitionTracker tracker;
   private final StepRunner steps;
+  private final MarkerTimes markerTimes;
   private CompactionOptions options;
   private Function<Schema, Predicate> filterFactory;
   private Duration interval = DEFAULT_INTERVAL;
@@ -110,6 +111,7 @@ public final class Compactor {
     this.progress = progress;
     this.tracker = new PartitionTracker(table, unreadableFiles);
     this.steps = new StepRunner(table, tracker, copier);
+    this.markerTimes = new MarkerTimes(table.getObjectStore());
     this.filterFactory = schema -> options.filter();
   }
 
@@ -373,7 +375,7 @@ public final class Compactor {
         isComplete
                 || lastHead == null
                 || lastHead.snapshot().getDefinitionVersion() != snapshot.getDefinitionVersion()
-            ? PurgeSchedule.loadSchedule(table.getObjectStore(), definition, columns)
+            ? PurgeSchedule.loadSchedule(table.getObjectStore(), definition, columns, markerTimes)
             : lastHead.planner().purgeSchedule();
     Supplier<LeaseClaims> claims = Suppliers.memoize(() -> LeaseClaims.readAll(table));
     CompactionOptions resolved = options.withDefaultsOf(definition);
@@ -401,7 +403,8 @@ public final class Compactor {
     return new CompactionPass(
         table,
         fileStores,
-        new IsolatingCopier(table, copier, options, unreadableFiles),
+        new IsolatingCopier(
+            table, copier, options, head.planner().purgeSchedule(), unreadableFiles),
         head.snapshot().getVersion(),
         options.scope() == CompactionScope.DELETED_ROWS ? "compact: purge" : "compact");
   }

@@ -45,6 +45,12 @@ final class DroppedColumnTracker {
     return !unexaminedCounts.isEmpty();
   }
 
+  /** Reads the footer of {@code file}. Unlike the other methods, it is thread-safe. */
+  boolean storesDroppedColumn(DataFile file) {
+    return !search.drops().isEmpty()
+        && Transfers.awaitResult(search.findOldestDrop(file)).isPresent();
+  }
+
   boolean hasDropsOf(DroppedColumnSearch other) {
     return search.drops().equals(other.drops());
   }

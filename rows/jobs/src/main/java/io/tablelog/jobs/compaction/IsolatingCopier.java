@@ -6,14 +6,19 @@ import io.tablelog.client.TablelogException;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
+import io.tablelog.core.file.MarkerFiles;
+import io.tablelog.core.log.LogFile;
 import io.tablelog.parquet.copy.FileCopy;
 import io.tablelog.parquet.store.Transfers;
+import io.tablelog.storage.ObjectNotFoundException;
 import io.tablelog.storage.StorageException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Copies the groups of one pass, and isolates the files that cannot be copied. */
@@ -27,6 +32,7 @@ final class IsolatingCopier {
   private final Table table;
   private final GroupCopier copier;
   private final CompactionOptions options;
+  private final PurgeSchedule purgeSchedule;
   private final UnreadableFiles unreadableFiles;
   private final List<RuntimeException> failures = new ArrayList<>();
 
@@ -34,10 +40,15 @@ final class IsolatingCopier {
   private final Set<String> suspectedPaths = new HashSet<>();
 
   IsolatingCopier(
-      Table table, GroupCopier copier, CompactionOptions options, UnreadableFiles unreadableFiles) {
+      Table table,
+      GroupCopier copier,
+      CompactionOptions options,
+      PurgeSchedule purgeSchedule,
+      UnreadableFiles unreadableFiles) {
     this.table = table;
     this.copier = copier;
     this.options = options;
+    this.purgeSchedule = purgeSchedule;
     this.unreadableFiles = unreadableFiles;
   }
 
@@ -45,8 +56,53 @@ final class IsolatingCopier {
     return failures;
   }
 
-  /** Bisects the groups and then their files after a failure, to copy all but the bad files. */
+  /** Copies {@code groups}, which {@code transaction} has just declared. */
   List<FileCopy> copyReadableFiles(Transaction transaction, List<FileGroup> groups) {
+    List<FileGroup> confirmed = omitUnexpiredMarkers(groups);
+    return confirmed.isEmpty() ? List.of() : copyWithBisection(transaction, confirmed);
+  }
+
+  /**
+   * A copy drops delete markers, so the store's clock must confirm their expiry. The declaration
+   * has just written a log object, whose modification time is that clock's.
+   */
+  private List<FileGroup> omitUnexpiredMarkers(List<FileGroup> groups) {
+    List<DataFile> markerFiles =
+        groups.stream()
+            .flatMap(group -> group.files().stream())
+            .filter(MarkerFiles::isMarkerFile)
+            .toList();
+    if (markerFiles.isEmpty()) {
+      return groups;
+    }
+    String key = LogFile.getKey(table.getSnapshot().getLogSequence());
+    Instant storeTime =
+        Transfers.awaitResult(table.getObjectStore().headObject(key))
+            .orElseThrow(() -> new ObjectNotFoundException(key))
+            .lastModified();
+    Set<DataFile> unexpired =
+        markerFiles.stream()
+            .filter(
+                file -> !purgeSchedule.isMarkerExpired(file, storeTime.plus(MarkerTimes.MAX_SKEW)))
+            .collect(Collectors.toSet());
+    if (unexpired.isEmpty()) {
+      return groups;
+    }
+    omitFiles(
+        List.copyOf(unexpired),
+        new TablelogException(
+            "Delete markers are kept, because they have expired at localTime=%s but not at storeTime=%s; correct the wrong clock"
+                .formatted(table.getClock().instant(), storeTime),
+            /* cause= */ null));
+    return groups.stream()
+        .map(group -> group.files().stream().filter(file -> !unexpired.contains(file)).toList())
+        .filter(files -> !files.isEmpty())
+        .map(FileGroup::new)
+        .toList();
+  }
+
+  /** Bisects the groups and then their files after a failure, to copy all but the bad files. */
+  private List<FileCopy> copyWithBisection(Transaction transaction, List<FileGroup> groups) {
     CompactionOptions resolved = options.withDefaultsOf(transaction.getDefinition());
     try {
       return copier.copyGroups(table, transaction, groups, resolved);
@@ -65,7 +121,10 @@ final class IsolatingCopier {
           && !isClusteringSort(files, resolved)) {
         int failureCount = failures.size();
         List<FileCopy> copies =
-            copyHalves(transaction, splitInHalves(files).map(half -> List.of(new FileGroup(half))));
+            copyHalves(transaction, splitInHalves(files).map(half -> List.of(new FileGroup(half))))
+                .stream()
+                .filter(this::isUseful)
+                .toList();
         // With neither progress nor an omitted file, the next step would plan the same group.
         if (!copies.isEmpty() || failures.size() > failureCount) {
           return copies;
@@ -77,10 +136,7 @@ final class IsolatingCopier {
   }
 
   private List<FileCopy> copyHalves(Transaction transaction, Stream<List<FileGroup>> halves) {
-    return halves
-        .flatMap(half -> copyReadableFiles(transaction, half).stream())
-        .filter(this::isUseful)
-        .toList();
+    return halves.flatMap(half -> copyWithBisection(transaction, half).stream()).toList();
   }
 
   private void omitFiles(List<DataFile> files, RuntimeException failure) {
@@ -103,10 +159,12 @@ final class IsolatingCopier {
 
   /** Without this check, each retry of a bad file would rewrite its intact neighbor again. */
   private boolean isUseful(FileCopy copy) {
+    DroppedColumnTracker droppedColumns = purgeSchedule.droppedColumns();
     return copy.inputs().size() > 1
         || copy.inputs().get(0).getDeletedRowCount() > 0
         || options.scope() == CompactionScope.DELETED_ROWS
-        || options.scope() == CompactionScope.ALL;
+        || options.scope() == CompactionScope.ALL
+        || (droppedColumns != null && droppedColumns.storesDroppedColumn(copy.inputs().get(0)));
   }
 
   /** Excludes an outage, and the exceptions with which a listener or an engine cancels the work. */

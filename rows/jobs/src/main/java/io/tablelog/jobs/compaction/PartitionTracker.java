@@ -240,7 +240,7 @@ final class PartitionTracker {
     while (files.hasNext() || !examined.isEmpty()) {
       if (examined.isEmpty()) {
         List<List<DataFile>> batch = readPartitions(files, requested);
-        planner.purgeSchedule().examinePartitions(batch);
+        planner.purgeSchedule().examinePartitions(batch, planner.now());
         examined.addAll(batch);
         continue;
       }

@@ -3,6 +3,7 @@ package io.tablelog.jobs.compaction;
 import com.google.common.collect.Comparators;
 import io.tablelog.core.cleanup.ErasureSchedule;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.parquet.store.Transfers;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param purgeAge the time after a value's deletion by which its file must be rewritten
  * @param droppedColumns null if dropped columns cause no rewrite
  */
-record PurgeSchedule(Duration purgeAge, @Nullable DroppedColumnTracker droppedColumns) {
+record PurgeSchedule(
+    Duration purgeAge, @Nullable DroppedColumnTracker droppedColumns, MarkerTimes markerTimes) {
   /**
    * One statement may delete from every file, so rewrites are spread over this share of the age.
    */
@@ -34,17 +36,24 @@ record PurgeSchedule(Duration purgeAge, @Nullable DroppedColumnTracker droppedCo
   static PurgeSchedule loadSchedule(
       ObjectStore tableStore,
       TableDefinition definition,
-      @Nullable DroppedColumnTracker droppedColumns) {
+      @Nullable DroppedColumnTracker droppedColumns,
+      MarkerTimes markerTimes) {
     return new PurgeSchedule(
         Transfers.awaitResult(
                 ErasureSchedule.loadSchedule(
                     tableStore, TableDefinitionCodec.encodeDefinition(definition)))
             .getPurgeAge(),
-        droppedColumns);
+        droppedColumns,
+        markerTimes);
   }
 
   /** Does the I/O for {@link #findDeadlines} of each of {@code partitions}. */
-  void examinePartitions(List<List<DataFile>> partitions) {
+  void examinePartitions(List<List<DataFile>> partitions, Instant now) {
+    markerTimes.prefetchTimes(
+        partitions.stream()
+            .flatMap(List::stream)
+            .filter(file -> MarkerFiles.isMarkerFile(file) && !isRecordedAsYoung(file, now))
+            .toList());
     if (droppedColumns != null) {
       droppedColumns.examinePartitions(partitions);
     }
@@ -60,7 +69,11 @@ record PurgeSchedule(Duration purgeAge, @Nullable DroppedColumnTracker droppedCo
     }
     for (DataFile file : files) {
       file.findDeletionVector()
-          .map(vector -> computeDeadline(Instant.ofEpochMilli(vector.oldestDeletionTimeMs()), now))
+          .map(
+              vector ->
+                  MarkerFiles.isMarkerFile(file)
+                      ? computeMarkerDeadline(file, now)
+                      : computeDeadline(Instant.ofEpochMilli(vector.oldestDeletionTimeMs()), now))
           .ifPresent(deadline -> deadlines.merge(file, deadline, Comparators::min));
     }
     return deadlines;
@@ -70,6 +83,26 @@ record PurgeSchedule(Duration purgeAge, @Nullable DroppedColumnTracker droppedCo
   Instant computeDueTime(DataFile file, Instant deadline) {
     long spreadMs = purgeAge.toMillis() / SPREAD_DIVISOR + 1;
     return deadline.minusMillis(Math.floorMod(file.computePathHash(), spreadMs));
+  }
+
+  /** Returns whether the markers of {@code file} have expired at {@code time}. */
+  boolean isMarkerExpired(DataFile file, Instant time) {
+    return !computeDueTime(file, computeMarkerDeadline(file, time)).isAfter(time);
+  }
+
+  /** Removing a marker ends its effect, so unlike a deleted row it is never due early. */
+  private Instant computeMarkerDeadline(DataFile file, Instant now) {
+    return (isRecordedAsYoung(file, now)
+            ? MarkerTimes.getRecordedTime(file)
+            : markerTimes.resolveDeletionTime(file, now))
+        .plus(purgeAge);
+  }
+
+  /** Such a marker file is not due, whatever time the store has for it. */
+  private boolean isRecordedAsYoung(DataFile file, Instant now) {
+    Instant time = MarkerTimes.getRecordedTime(file);
+    return !time.isAfter(now.plus(MarkerTimes.MAX_SKEW))
+        && computeDueTime(file, time.plus(purgeAge)).isAfter(now);
   }
 
   /**

@@ -6,8 +6,10 @@ import com.google.common.collect.Iterables;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
 import io.tablelog.jobs.FileGroups;
+import io.tablelog.storage.MemoryObjectStore;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -148,7 +150,10 @@ class CompactionPlannerTest {
         CompactionOptions.DEFAULT.withTargetByteCount(TARGET_BYTE_COUNT).withScope(scope);
     return new CompactionPlanner(
             options,
-            new PurgeSchedule(PURGE_AGE, /* droppedColumns= */ null),
+            new PurgeSchedule(
+                PURGE_AGE,
+                /* droppedColumns= */ null,
+                new MarkerTimes(new MemoryObjectStore(InstantSource.system()))),
             IDLE_TIMEOUT,
             now,
             file -> false,
