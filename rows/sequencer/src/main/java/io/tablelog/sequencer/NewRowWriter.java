@@ -36,12 +36,15 @@ final class NewRowWriter {
   private static final long MAX_BUFFERED_BYTE_COUNT = 16 << 20;
   private static final int MAX_BUFFERED_ROW_COUNT = 1 << 14;
 
-  /** Decoding and encoding a file's rows takes up to about 60 MB, however small the file is. */
+  /** Decoding and encoding a file's rows takes up to about 80 MB, however small the file is. */
   private static final Semaphore DECODER_PERMITS =
-      new Semaphore(Math.max(2, (int) (Runtime.getRuntime().maxMemory() >> 28)), /* fair= */ true);
+      new Semaphore(Math.max(1, (int) (Runtime.getRuntime().maxMemory() >> 28)), /* fair= */ true);
 
   /** About the most that {@link TableReader#openFiles} fetches ahead. */
   private static final long MAX_FETCHED_BYTE_COUNT = 64 << 20;
+
+  /** The copies of old rows take this much beside the reader's batch. */
+  private static final long MAX_COPIED_BYTE_COUNT = 2 << 20;
 
   private final GroupChanges changes;
   private final TableWriter writer;
@@ -94,7 +97,7 @@ final class NewRowWriter {
 
   private void writeCompleteRows(List<List<KeyState>> chunks) {
     RowBatch output = new RowBatch(writer.getColumns());
-    chunks.forEach(states -> writeBatch(states, null, output));
+    chunks.forEach(states -> writeBatch(states, null, 0, output));
   }
 
   /** The size of a batch says nothing about that of its old rows, so they have their own limits. */
@@ -137,12 +140,23 @@ final class NewRowWriter {
     try {
       RowBatch output = new RowBatch(writer.getColumns());
       for (RowBatch batch = oldRows.readBatch(); batch != null; batch = oldRows.readBatch()) {
-        writeBatch(
-            IntStream.range(0, batch.getRowCount())
-                .mapToObj(index -> requireNonNull(statesByPosition.get(oldRows.getPosition(index))))
-                .toList(),
-            batch,
-            output);
+        int rowCount = batch.getRowCount();
+        int chunkRowCount =
+            (int)
+                Longs.constrainToRange(
+                    MAX_COPIED_BYTE_COUNT * rowCount / (1 + batch.getByteCount()),
+                    1,
+                    MAX_BUFFERED_ROW_COUNT);
+        for (int start = 0; start < rowCount; start += chunkRowCount) {
+          writeBatch(
+              IntStream.range(start, Math.min(rowCount, start + chunkRowCount))
+                  .mapToObj(
+                      index -> requireNonNull(statesByPosition.get(oldRows.getPosition(index))))
+                  .toList(),
+              batch,
+              start,
+              output);
+        }
       }
     } finally {
       DECODER_PERMITS.release();
@@ -150,24 +164,33 @@ final class NewRowWriter {
   }
 
   private void copyColumn(
-      int column, List<KeyState> states, @Nullable RowBatch oldValues, ColumnVector values) {
+      int column,
+      List<KeyState> states,
+      @Nullable RowBatch oldValues,
+      int oldStart,
+      ColumnVector values) {
     for (int index = 0; index < states.size(); index++) {
       KeyState.Upsert upsert = states.get(index).findUpsert(batchColumns[column]);
       if (upsert != null && upsert.omitsMembers(batchColumns[column])) {
-        Object oldValue = oldValues == null ? null : oldValues.getColumn(column).getObject(index);
+        Object oldValue =
+            oldValues == null ? null : oldValues.getColumn(column).getObject(oldStart + index);
         values.appendObject(states.get(index).mergeMembers(batchColumns[column], oldValue));
       } else if (upsert != null) {
         values.appendValue(upsert.rows.getColumn(batchColumns[column]), upsert.rowIndex);
       } else if (oldValues != null) {
-        values.appendValue(oldValues.getColumn(column), index);
+        values.appendValue(oldValues.getColumn(column), oldStart + index);
       } else {
         values.appendNull();
       }
     }
   }
 
-  /** {@code oldValues} has the old row of each of {@code states}, or is null if they need none. */
-  private void writeBatch(List<KeyState> states, @Nullable RowBatch oldValues, RowBatch output) {
+  /**
+   * {@code oldValues} has the old rows of {@code states} from {@code oldStart} on, or is null if
+   * they need none.
+   */
+  private void writeBatch(
+      List<KeyState> states, @Nullable RowBatch oldValues, int oldStart, RowBatch output) {
     List<KeyState.Upsert> completeUpserts =
         states.stream().flatMap(state -> Stream.ofNullable(state.findCompleteUpsert())).toList();
     if (completeUpserts.size() == states.size()) {
@@ -178,7 +201,7 @@ final class NewRowWriter {
     } else {
       ParallelColumns.LOOP.forEachColumn(
           batchColumns.length,
-          column -> copyColumn(column, states, oldValues, output.getColumn(column)));
+          column -> copyColumn(column, states, oldValues, oldStart, output.getColumn(column)));
     }
     for (KeyState state : states) {
       // The commit replaces a null with a new row id, and with its own version.

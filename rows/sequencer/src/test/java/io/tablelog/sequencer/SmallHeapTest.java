@@ -50,6 +50,12 @@ final class SmallHeapTest {
             catalog.createTable("t" + index, DEFINITION), keyCount, rowsPerKey, documentByteCount);
       }
 
+      Map<String, ?> lastKey = Map.of("id", keyCount - 1);
+      Object document =
+          documentByteCount == 0
+              ? ""
+              : KeyedTable.of(catalog.loadTable("t0")).lookUpRows(lastKey).get(0).get("document");
+
       Process process =
           new ProcessBuilder(
                   Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -69,9 +75,8 @@ final class SmallHeapTest {
       for (int index = 0; index < tableCount; index++) {
         Table table = catalog.loadTable("t" + index);
         assertThat(table.getSnapshot().getRowCount()).isEqualTo(keyCount);
-        assertThat(KeyedTable.of(table).lookUpRows(Map.of("id", 1)))
-            .map(row -> row.get("revision"))
-            .containsExactly(1);
+        assertThat(KeyedTable.of(table).lookUpRows(lastKey))
+            .containsExactly(Map.of("id", keyCount - 1L, "revision", 1, "document", document));
       }
     }
   }
