@@ -32,14 +32,39 @@ class SmallHeapTest {
         .isEqualTo(40000);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"zstd", "snappy"})
+  void compactsImportedFileWhoseDictionariesExceedTheHeap(String codec) throws Exception {
+    String query =
+        "SELECT i, CASE WHEN i % 7 > 0 THEN repeat(md5((i % 500)::VARCHAR), 4000) END AS a, [a, NULL] AS b FROM range(1000) r(i)";
+
+    assertThat(
+            compactImportedFile(
+                query,
+                "COMPRESSION %s, STRING_DICTIONARY_PAGE_SIZE_LIMIT 100000000, DICTIONARY_SIZE_LIMIT 1000"
+                    .formatted(codec)))
+        .doesNotContain("error");
+
+    CommandRunner runner = new CommandRunner(getEnvironment());
+    assertThat(runner.runText("files", "t")).doesNotContain("lake");
+    String comparison =
+        "SELECT count(*) AS n FROM (SELECT i, md5(a), md5(b::VARCHAR) FROM t INTERSECT SELECT i, md5(a), md5(b::VARCHAR) FROM (%s))";
+    assertThat(runner.runJson("query", comparison.formatted(query)).at("/0/n").asInt())
+        .isEqualTo(1000);
+  }
+
   /** Imports three pages of 64 MB, and returns the output of their compaction in 128 MiB. */
   private String compactLargePages(String codec) throws Exception {
+    return compactImportedFile(
+        "SELECT repeat(md5(i::VARCHAR), 50) AS a, a AS b, a AS c FROM range(40000) r(i)",
+        "COMPRESSION " + codec);
+  }
+
+  private String compactImportedFile(String query, String copyOptions) throws Exception {
     Path lake = Files.createDirectory(directory.resolve("lake"));
     try (var connection = DriverManager.getConnection("jdbc:duckdb:;threads=2");
         var statement = connection.createStatement()) {
-      statement.execute(
-          "COPY (SELECT repeat(md5(i::VARCHAR), 50) AS a, a AS b, a AS c FROM range(40000) r(i)) TO '%s/0.parquet' (COMPRESSION %s)"
-              .formatted(lake, codec));
+      statement.execute("COPY (%s) TO '%s/0.parquet' (%s)".formatted(query, lake, copyOptions));
     }
     CommandRunner runner = new CommandRunner(getEnvironment());
     runner.runText("import", "t", lake.toString(), "--create");

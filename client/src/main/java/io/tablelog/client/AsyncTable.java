@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import io.tablelog.core.cleanup.ErasureSchedule;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
@@ -498,6 +499,8 @@ public final class AsyncTable {
             .thenCompose(
                 head -> {
                   TableDefinition definition = head.getDefinition().applyChanges(changes);
+                  ErasureSchedule.checkMarkerLifetime(
+                      head.getDefinition(), definition, List.of(changes));
                   return commitAlteration(head, definition, List.of(changes))
                       .thenApply(
                           committed -> {

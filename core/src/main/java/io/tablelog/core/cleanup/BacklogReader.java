@@ -102,7 +102,7 @@ record BacklogReader(
   private CompletableFuture<List<ErasureDelay>> addDropDelays(
       TableHeader header, List<ErasureDelay> delays) {
     return new DroppedIncarnations(engine)
-        .findLastHeader(header)
+        .findRetainedHeader(header, head.getSequence())
         .thenComposeAsync(
             last ->
                 last.isEmpty()

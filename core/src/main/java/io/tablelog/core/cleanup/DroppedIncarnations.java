@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.log.LogSearch;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.ServiceException;
 import java.util.Optional;
@@ -17,6 +18,37 @@ record DroppedIncarnations(TableEngine engine) {
     return head.hasDefinition()
         ? completedFuture(head.getDefinition())
         : findLastHeader(head).thenApply(last -> last.orElse(head).getDefinition());
+  }
+
+  /**
+   * Like {@link #findLastHeader}, but with the definition whose retention applies. After an undrop,
+   * that is the definition of {@code header}, because both are one table.
+   */
+  CompletableFuture<Optional<TableHeader>> findRetainedHeader(
+      TableHeader header, long headSequence) {
+    return findLastHeader(header)
+        .thenCompose(
+            last ->
+                last.isEmpty() || !header.hasDefinition()
+                    ? completedFuture(last)
+                    : isUndrop(header.getIncarnation(), headSequence)
+                        .thenApply(
+                            isUndrop ->
+                                isUndrop
+                                    ? Optional.of(
+                                        last.get().toBuilder()
+                                            .setDefinition(header.getDefinition())
+                                            .build())
+                                    : last));
+  }
+
+  private CompletableFuture<Boolean> isUndrop(long version, long headSequence) {
+    return LogSearch.findVersion(engine.getLog(), headSequence, version)
+        .thenCompose(engine.getLog()::readFile)
+        .thenApply(
+            file ->
+                file.getEntries().stream()
+                    .anyMatch(entry -> entry.getVersion() == version && entry.hasUndrop()));
   }
 
   /**

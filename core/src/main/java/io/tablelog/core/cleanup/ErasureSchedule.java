@@ -1,10 +1,18 @@
 package io.tablelog.core.cleanup;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Comparators;
 import io.tablelog.core.format.TableDefinitionProto;
+import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -36,6 +44,49 @@ public record ErasureSchedule(Duration deadline, Duration retention) {
         .map(CompletableFuture::completedFuture)
         .orElseGet(() -> StoredRetention.readRetention(store).thenApply(StoredRetention::period))
         .thenApply(retention -> of(definition, retention));
+  }
+
+  /**
+   * Refuses {@code changes} if they shorten the life of delete markers as a side effect: a marker
+   * must leave one retention before the erasure deadline.
+   */
+  public static void checkMarkerLifetime(
+      TableDefinition previous, TableDefinition next, List<SchemaChange> changes) {
+    if (previous.findPrimaryKey().filter(key -> key.sequenceFieldId() != 0).isEmpty()
+        || next.findPrimaryKey().filter(key -> key.sequenceFieldId() != 0).isEmpty()
+        || changes.stream()
+            .anyMatch(
+                change ->
+                    change instanceof SchemaChange.SetProperty property
+                        && property.key().equals(TableProperties.ERASURE_DEADLINE))
+        || Objects.equals(
+            previous.getProperties().get(TableProperties.RETENTION),
+            next.getProperties().get(TableProperties.RETENTION))) {
+      return;
+    }
+    ErasureSchedule before;
+    ErasureSchedule after;
+    try {
+      before = resolveOwnSchedule(previous);
+      after = resolveOwnSchedule(next);
+    } catch (IllegalArgumentException invalidProperty) {
+      // The alteration may correct a stored value, under which no marker has expired.
+      return;
+    }
+    // Returning to the default after a purge with a short retention stays possible.
+    checkArgument(
+        after.retention.compareTo(CleanupOptions.DEFAULT_RETENTION) <= 0
+            || after.getPurgeAge().compareTo(before.getPurgeAge()) >= 0,
+        "retention=%s would shorten the life of delete markers from at most %s to %s, after which a late change revives a deleted row; raise erasure-deadline in the same alteration, or set it to its current value to accept that",
+        next.getProperties().get(TableProperties.RETENTION),
+        before.getPurgeAge().truncatedTo(ChronoUnit.SECONDS),
+        after.getPurgeAge().truncatedTo(ChronoUnit.SECONDS));
+  }
+
+  private static ErasureSchedule resolveOwnSchedule(TableDefinition definition) {
+    TableDefinitionProto encoded = TableDefinitionCodec.encodeDefinition(definition);
+    return of(
+        encoded, TableProperties.findRetention(encoded).orElse(CleanupOptions.DEFAULT_RETENTION));
   }
 
   /** Returns the age of its oldest deleted row at which a file must be rewritten. */

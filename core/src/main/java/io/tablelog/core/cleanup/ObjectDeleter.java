@@ -5,6 +5,7 @@ import io.tablelog.core.file.Upload;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.state.StagedObject;
 import io.tablelog.storage.ObjectInfo;
+import io.tablelog.storage.ObjectKeys;
 import io.tablelog.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -56,6 +57,8 @@ final class ObjectDeleter {
             object ->
                 GENERATED_KEY.matcher(object.key()).matches()
                     || StagedObject.parseKey(object.key()).isPresent())
+        // An Iceberg client can choose a key that no request may name.
+        .filter(object -> ObjectKeys.isValidKey(object.key()))
         .forEach(object -> byteCountsByKey.put(object.key(), object.byteCount()));
     return deleteObjects(Kind.ORPHAN, byteCountsByKey);
   }

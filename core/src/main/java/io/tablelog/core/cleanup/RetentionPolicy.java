@@ -100,7 +100,7 @@ record RetentionPolicy(
       return completedFuture(version);
     }
     return dropped
-        .findLastHeader(header)
+        .findRetainedHeader(header, state.getSequence())
         .thenComposeAsync(
             last ->
                 last.isEmpty()

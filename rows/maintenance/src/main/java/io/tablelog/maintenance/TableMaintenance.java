@@ -1,5 +1,6 @@
 package io.tablelog.maintenance;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Snapshot;
@@ -10,6 +11,7 @@ import io.tablelog.client.TablelogException;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.log.LogHint;
+import io.tablelog.core.log.ReplicaGuardException;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.jobs.compaction.CompactionBacklog;
 import io.tablelog.jobs.compaction.CompactionResult;
@@ -186,6 +188,10 @@ final class TableMaintenance {
       task.run();
       return Optional.empty();
     } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
+      if (Throwables.getCausalChain(e).stream().anyMatch(ReplicaGuardException.class::isInstance)) {
+        // Only `backup` maintains a replica until its promotion.
+        return Optional.empty();
+      }
       if (!Thread.currentThread().isInterrupted()) {
         failureCount.incrementAndGet();
         LOG.warn("Maintenance of table {} failed: {}", statusName, e.toString());

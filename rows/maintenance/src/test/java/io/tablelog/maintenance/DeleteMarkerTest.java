@@ -8,6 +8,7 @@ import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.MarkerFiles;
+import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.parquet.store.FileStores;
@@ -141,6 +142,40 @@ class DeleteMarkerTest extends WarehouseTest {
     assertThat(table.getObjectStore().listObjects("data/", "").join().objects())
         .map(ObjectInfo::key)
         .doesNotContain(digestPath);
+  }
+
+  @Test
+  void refusesARetentionThatShortensTheMarkersLifeUnlessTheDeadlineIsSetToo() {
+    SchemaChange longRetention = SchemaChange.setProperty("retention", "29d");
+    SchemaChange deadline = SchemaChange.setProperty("erasure-deadline", "30d");
+    table.alterTable(longRetention);
+    table.alterTable(deadline, SchemaChange.setProperty("retention", "1s"));
+    table.alterTable(SchemaChange.setProperty("retention", "7d"));
+
+    assertThatThrownBy(() -> table.alterTable(longRetention))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("delete markers");
+
+    table.alterTable(longRetention, deadline);
+    table.alterTable(SchemaChange.setProperty("retention", "20d"));
+    table.alterTable(SchemaChange.dropPrimaryKey());
+    table.alterTable(longRetention);
+    assertThat(table.getDefinition().getProperties()).containsEntry("retention", "29d");
+  }
+
+  @Test
+  void keepsItsLifetimeUnderALongStoredRetention() throws Exception {
+    table.alterTable(SchemaChange.setProperty("erasure-deadline", "30d"));
+    commitChanges(0, "d,1,30");
+    var unused = table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ofDays(29)));
+    elapsedTime = Duration.ofDays(2);
+    runWorker(0);
+
+    commitChanges(0, "u,1,20");
+
+    List<Object> ids = readIds();
+    KnownBugs.expectFailure(
+        "stored-retention-shortens-delete-markers", () -> assertThat(ids).containsExactly(2));
   }
 
   @Test

@@ -3,21 +3,30 @@ package io.tablelog.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.tablelog.client.Append;
 import io.tablelog.client.Backup;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.ReplicaPromotion;
+import io.tablelog.client.Transaction;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.data.input.RowSource;
+import io.tablelog.jobs.compaction.CompactionOptions;
+import io.tablelog.jobs.compaction.CompactionResult;
+import io.tablelog.jobs.compaction.Compactor;
 import io.tablelog.jobs.compaction.IncompleteCompactionException;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.write.TableWriter;
 import io.tablelog.parquet.write.WriterOptions;
+import io.tablelog.storage.ListPage;
 import io.tablelog.storage.MemoryObjectStore;
+import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.time.Instant;
@@ -25,6 +34,11 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -202,6 +216,144 @@ class ErasureCoverageTest extends WarehouseTest {
         .hasSize(3)
         .filteredOn(files::contains)
         .containsExactly(damaged);
+  }
+
+  @Test
+  void purgesTheIntactFilesBesideManyLostOnes() {
+    engine
+        .appendRows(
+            table,
+            RowSource.ofRows(IntStream.range(0, 110).mapToObj(id -> List.of(id, id)).toList()))
+        .commitWithoutBatchId();
+    table.alterTable(
+        SchemaChange.addColumn("other", PrimitiveType.INT), SchemaChange.dropColumn("id"));
+    List<DataFile> files = table.getSnapshot().scanFiles(Predicates.alwaysTrue());
+    List<DataFile> lost = files.subList(0, 105);
+    store.deleteObjects(lost.stream().map(this::getKey).toList()).join();
+
+    assertThatThrownBy(() -> purgeTable(CleanupOptions.DEFAULT))
+        .isInstanceOf(IncompleteCompactionException.class);
+
+    assertThat(table.getSnapshot().scanFiles(Predicates.alwaysTrue()))
+        .hasSize(110)
+        .filteredOn(files::contains)
+        .containsExactlyInAnyOrderElementsOf(lost);
+  }
+
+  @Test
+  void sortsTheIntactFilesBesideAnUnreadableOne() {
+    table =
+        catalog.createTable(
+            "sorted",
+            TableDefinition.parseText("id bigint")
+                .withProperties(Map.of("sort-by", "id", "target-file-size", "10KiB")));
+    Random random = new Random(1);
+    for (int index = 0; index < 12; index++) {
+      engine
+          .appendRows(
+              table,
+              RowSource.ofRows(
+                  Stream.generate(() -> List.of(random.nextLong())).limit(1000).toList()))
+          .commitWithoutBatchId();
+    }
+    List<DataFile> files = table.getSnapshot().scanFiles(Predicates.alwaysTrue());
+    store.putObject(getKey(files.get(5)), new byte[1]).join();
+
+    assertThatThrownBy(createWorker(Optional.of("sorted"))::runOnce)
+        .isInstanceOf(IncompleteCompactionException.class);
+
+    assertThat(table.getSnapshot().scanFiles(Predicates.alwaysTrue()))
+        .filteredOn(files::contains)
+        .containsExactly(files.get(5));
+    assertThat(table.getSnapshot().getRowCount()).isEqualTo(12_000);
+  }
+
+  @Test
+  void maintainsAWarehouseWithAReplica() {
+    Catalog source = openCatalog(Duration.ZERO);
+    source.createTable("copied", DEFINITION);
+    try (Backup backup = Backup.openBackup(source, "copied", catalog)) {
+      var unused = backup.copyChanges();
+    }
+
+    assertThat(createWorker(Optional.empty()).runOnce())
+        .map(MaintenanceStatus::table)
+        .containsExactly("t");
+    assertThatThrownBy(createWorker(Optional.of("copied"))::runOnce)
+        .hasMessageContaining("replica");
+  }
+
+  @Test
+  void refusesToCompactContinuouslyAgainstTheWorkersOrder() {
+    table.alterTable(SchemaChange.setProperty("sort-by", "id"));
+    Compactor compactor =
+        engine.createCompactor(table, CompactionOptions.DEFAULT.withSortColumns(List.of("part")));
+    Consumer<CompactionResult> stop =
+        result -> {
+          throw new CancellationException();
+        };
+
+    assertThatThrownBy(() -> compactor.runContinuously(Duration.ofSeconds(1), stop))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("maintenance=false");
+
+    table.alterTable(SchemaChange.setProperty("maintenance", "false"));
+    assertThatThrownBy(() -> compactor.runContinuously(Duration.ofSeconds(1), stop))
+        .isInstanceOf(CancellationException.class);
+  }
+
+  @Test
+  void cleansBesideAStagedUploadWhoseKeyCannotBeDeleted() {
+    String orphanKey;
+    String prefix;
+    try (Transaction abandoned = table.beginTransaction()) {
+      orphanKey = "t/" + abandoned.getFileAllocator().allocatePath();
+      prefix = "t/data/" + abandoned.getFileAllocator().getLeaseId();
+    }
+    store.putObject(orphanKey, new byte[1]).join();
+    ObjectInfo invalid = new ObjectInfo(prefix + "/iceberg-1//file", 1, clock.instant());
+    ObjectStore listing =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                method.getName().equals("listObjects") && arguments[0].equals(prefix + "/")
+                    ? store
+                        .listObjects(prefix + "/", (String) arguments[1])
+                        .thenApply(
+                            page ->
+                                new ListPage(
+                                    Stream.concat(page.objects().stream(), Stream.of(invalid))
+                                        .toList(),
+                                    false))
+                    : method.invoke(store, arguments));
+
+    var unused =
+        openCatalog(Catalog.builder().setObjectStore(listing), clock)
+            .cleanupTable("t", NO_RETENTION);
+
+    assertThat(store.headObject(orphanKey).join()).isEmpty();
+  }
+
+  @Test
+  void purgesAnUndroppedTableUnderItsCurrentRetention() throws Exception {
+    table.alterTable(SchemaChange.setProperty("retention", "7d"));
+    appendFiles(0, 1, 100);
+    String key = getKey(listFiles(0).get(0));
+    for (int index = 0; index < 2; index++) {
+      catalog.dropTable("t");
+      catalog.undropTable("t");
+    }
+    reopenCatalog();
+    deleteRow(7);
+    table.alterTable(SchemaChange.setProperty("retention", "1h"));
+    assertThat(purgeTable(CleanupOptions.DEFAULT).delays()).isEmpty();
+    assertThat(store.headObject(key).join()).isPresent();
+
+    elapsedTime = Duration.ofHours(2);
+
+    assertThat(purgeTable(CleanupOptions.DEFAULT).complete()).isTrue();
+    assertThat(store.headObject(key).join()).isEmpty();
+    assertExpectedRows();
   }
 
   private DataFile writeFile(Append append) {

@@ -277,7 +277,8 @@ public final class CleanupScheduler implements AutoCloseable {
         engine
             .confirmHead()
             .thenComposeAsync(
-                state -> cleanTable(engine, state, fullSweep), scheduler.getBackgroundExecutor()),
+                state -> cleanTable(engine, state, fullSweep, isDaily),
+                scheduler.getBackgroundExecutor()),
         deletedCount -> {
           LOG.atDebug()
               .addKeyValue("table", name)
@@ -301,7 +302,7 @@ public final class CleanupScheduler implements AutoCloseable {
 
   /** Yields the number of objects deleted. */
   private CompletableFuture<Long> cleanTable(
-      TableEngine engine, TableState state, boolean fullSweep) {
+      TableEngine engine, TableState state, boolean fullSweep, boolean isDaily) {
     String writer = state.position().writerAddress();
     boolean hasOtherCommitter =
         !writer.equals(address)
@@ -309,8 +310,9 @@ public final class CleanupScheduler implements AutoCloseable {
             && scheduler.getWallTime().toEpochMilli() - state.position().timestampMs()
                 < ACTIVE_COMMITTER_PERIOD.toMillis();
 
-    // A directory need not be a table, and an active committer cleans its table itself.
-    if (state.getSequence() == 0 || hasOtherCommitter) {
+    // A directory need not be a table. An active committer normally cleans its table itself, and
+    // the daily pass covers one that does not.
+    if (state.getSequence() == 0 || (hasOtherCommitter && !isDaily)) {
       return completedFuture(0L);
     }
     CompletableFuture<Long> deletedCount =

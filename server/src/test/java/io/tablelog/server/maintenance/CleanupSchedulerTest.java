@@ -8,6 +8,9 @@ import io.tablelog.client.FileAllocator;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
+import io.tablelog.core.format.CleanupProgress;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.routing.ServerRanking;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
@@ -22,6 +25,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The server never commits to the table, so only its daily and weekly passes clean it. */
 @Timeout(120)
@@ -90,10 +95,15 @@ class CleanupSchedulerTest {
     }
   }
 
-  @Test
-  void cleansTheTablesOfAServerThatIsDown() throws InterruptedException {
+  /** An active committer may have {@code --no-cleanup}, or passes that fail. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cleansTheTablesOfAServerThatDoesNot(boolean isCommitting) throws InterruptedException {
     String orphanKey = writeOrphan(abandonTransaction());
     List<String> members = ServerRanking.rankServers(TABLE, List.of("first", "second"));
+    if (isCommitting) {
+      commitAsServer(members.get(0), weeklyTime);
+    }
     EnginePool pool = new EnginePool(store, scheduler, EngineSettings.createDefault());
     CleanupScheduler cleanup =
         new CleanupScheduler(
@@ -119,6 +129,22 @@ class CleanupSchedulerTest {
       cleanup.close();
       pool.shutDown().join();
     }
+  }
+
+  private void commitAsServer(String address, Instant time) {
+    Instant startTime = wallTime;
+    wallTime = time;
+    EnginePool pool =
+        new EnginePool(store, scheduler, EngineSettings.createDefault().withServerAddress(address));
+    CommitRequest request =
+        CommitRequest.newBuilder()
+            .setTable(TABLE)
+            .setRecord(
+                LogRecord.newBuilder().setRecordCleanup(CleanupProgress.getDefaultInstance()))
+            .build();
+    assertThat(pool.submitCommit(request).join().hasAccepted()).isTrue();
+    pool.shutDown().join();
+    wallTime = startTime;
   }
 
   private FileAllocator abandonTransaction() {

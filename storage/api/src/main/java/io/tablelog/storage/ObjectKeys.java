@@ -32,6 +32,18 @@ public final class ObjectKeys {
     return key;
   }
 
+  /**
+   * Returns whether {@link #validateKey} accepts {@code key}, which a listing may have returned.
+   */
+  public static boolean isValidKey(String key) {
+    try {
+      validateKey(key);
+      return true;
+    } catch (StorageException invalid) {
+      return false;
+    }
+  }
+
   /** Returns {@code prefix} if it is empty, a valid key, or a valid key followed by a slash. */
   public static String validatePrefix(String prefix) {
     if (!prefix.isEmpty()) {

@@ -83,6 +83,7 @@ final class CompactionPass {
       List<FileGroup> groups = claimGroups(transaction, plannedGroups);
       List<FileCopy> copies =
           groups.isEmpty() ? List.of() : copier.copyReadableFiles(transaction, groups);
+      copier.takeReplannedPartitions().forEach(this::deferPartition);
       // An overwrite that was declared during the copy would fail if its files were compacted.
       LeaseClaims claims = LeaseClaims.readOthers(table, transaction);
       return new CopiedBatch(

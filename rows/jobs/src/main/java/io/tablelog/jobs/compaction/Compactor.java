@@ -291,6 +291,7 @@ public final class Compactor {
   public void runContinuously(Duration interval, Consumer<CompactionResult> listener)
       throws InterruptedException {
     setInterval(interval);
+    checkOrderOfWorkers(table.getSnapshot().getDefinition());
     ExecutorService executor =
         Executors.newCachedThreadPool(
             new ThreadFactoryBuilder()
@@ -305,6 +306,20 @@ public final class Compactor {
       executor.shutdownNow();
       Uninterruptibles.awaitTerminationUninterruptibly(executor);
     }
+  }
+
+  /** With different orders, this compactor and the workers would sort each other's files. */
+  private void checkOrderOfWorkers(TableDefinition definition) {
+    List<String> order = options.withDefaultsOf(definition).sortColumns();
+    List<String> tableOrder = CompactionOptions.DEFAULT.withDefaultsOf(definition).sortColumns();
+    checkArgument(
+        tableOrder.isEmpty()
+            || order.equals(tableOrder)
+            || !TableProperties.allowsMaintenance(definition),
+        "Workers sort table %s by %s, and would undo a continuous sort by %s without end; set its property sort-by, or maintenance=false",
+        table.getName(),
+        tableOrder,
+        order);
   }
 
   /** Returns the delay of the next call. */
@@ -404,7 +419,7 @@ public final class Compactor {
         table,
         fileStores,
         new IsolatingCopier(
-            table, copier, options, head.planner().purgeSchedule(), unreadableFiles),
+            table, fileStores, copier, options, head.planner().purgeSchedule(), unreadableFiles),
         head.snapshot().getVersion(),
         options.scope() == CompactionScope.DELETED_ROWS ? "compact: purge" : "compact");
   }

@@ -5,10 +5,14 @@ import io.tablelog.client.Table;
 import io.tablelog.client.TablelogException;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.file.MarkerFiles;
+import io.tablelog.core.file.Partition;
 import io.tablelog.core.log.LogFile;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.copy.FileCopy;
+import io.tablelog.parquet.read.DataFileReader;
+import io.tablelog.parquet.read.TableReader;
+import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.storage.ObjectNotFoundException;
 import io.tablelog.storage.StorageException;
@@ -23,29 +27,34 @@ import java.util.stream.Stream;
 
 /** Copies the groups of one pass, and isolates the files that cannot be copied. */
 final class IsolatingCopier {
-  /** More failures in one pass suggest a cause that no file has, such as a full disk. */
+  /** More failures of readable files in one pass suggest another cause, such as a full disk. */
   private static final int MAX_FAILURE_COUNT = 100;
 
   /** After this many, a group that fails is omitted whole, so that the other groups commit. */
   private static final int MAX_ISOLATED_FILE_COUNT = 50;
 
   private final Table table;
+  private final FileStores fileStores;
   private final GroupCopier copier;
   private final CompactionOptions options;
   private final PurgeSchedule purgeSchedule;
   private final UnreadableFiles unreadableFiles;
   private final List<RuntimeException> failures = new ArrayList<>();
 
-  /** One object for each failure. A damaged Puffin object fails many groups, but is one cause. */
-  private final Set<String> suspectedPaths = new HashSet<>();
+  private final Set<Partition> replannedPartitions = new HashSet<>();
+
+  /** The failures that no unreadable file explains. */
+  private int unexplainedCount;
 
   IsolatingCopier(
       Table table,
+      FileStores fileStores,
       GroupCopier copier,
       CompactionOptions options,
       PurgeSchedule purgeSchedule,
       UnreadableFiles unreadableFiles) {
     this.table = table;
+    this.fileStores = fileStores;
     this.copier = copier;
     this.options = options;
     this.purgeSchedule = purgeSchedule;
@@ -54,6 +63,13 @@ final class IsolatingCopier {
 
   List<RuntimeException> getFailures() {
     return failures;
+  }
+
+  /** Returns the partitions that must be planned again, without their unreadable files. */
+  Set<Partition> takeReplannedPartitions() {
+    Set<Partition> partitions = Set.copyOf(replannedPartitions);
+    replannedPartitions.clear();
+    return partitions;
   }
 
   /** Copies {@code groups}, which {@code transaction} has just declared. */
@@ -108,7 +124,7 @@ final class IsolatingCopier {
       return copier.copyGroups(table, transaction, groups, resolved);
     } catch (RuntimeException e) {
       if (Thread.currentThread().isInterrupted()
-          || suspectedPaths.size() >= MAX_FAILURE_COUNT
+          || unexplainedCount >= MAX_FAILURE_COUNT
           || !mayBeCausedByFile(e)) {
         throw e;
       }
@@ -116,9 +132,17 @@ final class IsolatingCopier {
         return copyHalves(transaction, splitInHalves(groups));
       }
       List<DataFile> files = groups.get(0).files();
-      if (files.size() > 1
-          && suspectedPaths.size() < MAX_ISOLATED_FILE_COUNT
-          && !isClusteringSort(files, resolved)) {
+      if (files.size() == 1 || isClusteringSort(files, resolved)) {
+        List<DataFile> unreadable =
+            files.stream().filter(file -> !isReadable(transaction, file)).toList();
+        if (!unreadable.isEmpty()) {
+          omitFiles(unreadable, e);
+          if (unreadable.size() < files.size()) {
+            replannedPartitions.add(groups.get(0).getPartition());
+          }
+          return List.of();
+        }
+      } else if (unexplainedCount < MAX_ISOLATED_FILE_COUNT) {
         int failureCount = failures.size();
         List<FileCopy> copies =
             copyHalves(transaction, splitInHalves(files).map(half -> List.of(new FileGroup(half))))
@@ -130,6 +154,7 @@ final class IsolatingCopier {
           return copies;
         }
       }
+      unexplainedCount++;
       omitFiles(files, e);
       return List.of();
     }
@@ -140,14 +165,29 @@ final class IsolatingCopier {
   }
 
   private void omitFiles(List<DataFile> files, RuntimeException failure) {
-    failures.add(failure);
-    DataFile firstFile = files.get(0);
-    suspectedPaths.add(
-        firstFile
-            .findDeletionVector()
-            .map(DeletionVector::path)
-            .orElse(firstFile.getPhysicalPath()));
+    // Only the first failure and the count are reported, and any number of files may be lost.
+    failures.add(failures.isEmpty() ? failure : failures.get(0));
     files.forEach(file -> unreadableFiles.addFile(file, table.getClock().instant()));
+  }
+
+  /** Reads all live rows of {@code file}, and writes nothing. */
+  private boolean isReadable(Transaction transaction, DataFile file) {
+    TableDefinition definition = transaction.getDefinition();
+    try {
+      DataFileReader rows =
+          Transfers.awaitResult(
+              new TableReader(definition, table.getObjectStore(), fileStores)
+                  .openFile(file, definition.getSchema().getFields()));
+      while (rows.readBatch() != null) {}
+      return true;
+    } catch (OutOfMemoryError e) {
+      return false;
+    } catch (RuntimeException e) {
+      if (Thread.currentThread().isInterrupted() || !mayBeCausedByFile(e)) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /** The sorted halves of such a group would still overlap, and be planned again without end. */

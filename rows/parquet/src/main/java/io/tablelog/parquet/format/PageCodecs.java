@@ -93,17 +93,19 @@ public final class PageCodecs {
     };
   }
 
-  /**
-   * The libraries of Snappy and LZ4 decompress only whole pages. Linux unlinks the file at once.
-   */
+  /** Linux unlinks the file at once. */
+  static FileChannel createTemporaryFile() throws IOException {
+    return FileChannel.open(
+        Files.createTempFile("tablelog-page-", null),
+        StandardOpenOption.READ,
+        StandardOpenOption.WRITE,
+        StandardOpenOption.DELETE_ON_CLOSE);
+  }
+
+  /** The libraries of Snappy and LZ4 decompress only whole pages. */
   private static InputStream decompressToFile(
       Decompressor decompressor, byte[] input, int offset, int length) throws IOException {
-    FileChannel file =
-        FileChannel.open(
-            Files.createTempFile("tablelog-page-", null),
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE);
+    FileChannel file = createTemporaryFile();
     try {
       ByteBuffer output = file.map(FileChannel.MapMode.READ_WRITE, 0, length);
       decompressor.decompress(ByteBuffer.wrap(input, offset, input.length - offset), output);

@@ -8,8 +8,10 @@ import io.tablelog.parquet.batch.ColumnVector;
 import io.tablelog.parquet.batch.ScalarVector;
 import io.tablelog.parquet.format.HybridEncoding;
 import io.tablelog.parquet.format.LeafColumn;
+import io.tablelog.parquet.format.MappedDictionary;
 import io.tablelog.parquet.format.StoredPage;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Objects;
@@ -32,6 +34,10 @@ final class DecodedPage {
   private final ValueDecoder decoder;
   private final ScalarVector dictionary;
   private final ScalarVector plainValues;
+
+  /** Replaces {@link #dictionary} if that would not fit in the heap. */
+  private @Nullable MappedDictionary mappedDictionary;
+
   private ScalarVector values;
   private byte[] buffer = {};
   private int[] repetitionLevels = EMPTY;
@@ -66,10 +72,27 @@ final class DecodedPage {
 
   @Nullable Object getObject(int entryIndex) {
     int index = isDense ? entryIndex : valueIndexes[entryIndex];
+    if (index >= 0 && mappedDictionary != null && values == dictionary) {
+      loadMappedValue(mappedDictionary, index);
+      return dictionary.getObject(0);
+    }
     return index < 0 ? null : values.getObject(index);
   }
 
+  /** Makes the value {@code id} the only one of {@link #dictionary}. */
+  private void loadMappedValue(MappedDictionary mapped, int id) {
+    dictionary.clearValues();
+    try {
+      decoder.decodeValues(Encoding.PLAIN, mapped.readValue(id), 1, dictionary);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   int getMaxDictionaryValueLength() {
+    if (mappedDictionary != null) {
+      return mappedDictionary.getMaxValueLength();
+    }
     int length = Long.BYTES;
     if (dictionary instanceof BinaryVector binary) {
       for (int index = 0; index < binary.getSize(); index++) {
@@ -85,7 +108,15 @@ final class DecodedPage {
   void copyValues(int[] positions, int start, int end, int pagePosition, ColumnVector target) {
     int count = end - start;
     int first = positions[start] - pagePosition;
-    if (positions[end - 1] - positions[start] >= count) {
+    if (mappedDictionary != null && values == dictionary) {
+      for (int index = start; index < end; index++) {
+        int id = valueIndexes[positions[index] - pagePosition];
+        if (id >= 0) {
+          loadMappedValue(mappedDictionary, id);
+        }
+        target.appendSelection(dictionary, new int[] {Math.min(id, 0)}, 0, 1);
+      }
+    } else if (positions[end - 1] - positions[start] >= count) {
       selectedIndexes = reserveLength(selectedIndexes, count);
       for (int index = 0; index < count; index++) {
         int entryIndex = positions[start + index] - pagePosition;
@@ -105,6 +136,11 @@ final class DecodedPage {
 
   void decodeDictionary(StoredPage page, CompressionCodec codec) throws IOException {
     dictionary.clearValues();
+    mappedDictionary =
+        MappedDictionary.isNeeded(page, column) ? new MappedDictionary(page, codec) : null;
+    if (mappedDictionary != null) {
+      return;
+    }
     int count = page.header().getDictionary_page_header().getNum_values();
     decoder.decodeValues(Encoding.PLAIN, decompressPage(page, codec), count, dictionary);
   }
@@ -225,8 +261,9 @@ final class DecodedPage {
   }
 
   private void checkDictionaryIndexes(int valueCount) {
+    int size = mappedDictionary == null ? dictionary.getSize() : mappedDictionary.getSize();
     for (int index = 0; index < valueCount; index++) {
-      Objects.checkIndex(valueIndexes[index], dictionary.getSize());
+      Objects.checkIndex(valueIndexes[index], size);
     }
   }
 
