@@ -15,6 +15,7 @@ import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.copy.RowOrder;
 import io.tablelog.parquet.read.DataFileReader;
 import io.tablelog.parquet.read.TableReader;
+import io.tablelog.parquet.store.WorkingMemory;
 import io.tablelog.parquet.write.TableWriter;
 import io.tablelog.sequencer.index.StoredRow;
 import java.util.ArrayList;

@@ -21,6 +21,7 @@ import io.tablelog.jobs.JobResult;
 import io.tablelog.parquet.store.DamagedObjectException;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
+import io.tablelog.parquet.store.WorkingMemory;
 import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.sequencer.index.KeyIndex;
 import io.tablelog.sequencer.index.KeySet;

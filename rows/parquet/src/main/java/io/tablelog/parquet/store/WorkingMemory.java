@@ -1,19 +1,23 @@
-package io.tablelog.sequencer;
+package io.tablelog.parquet.store;
 
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
+import java.math.RoundingMode;
 import java.util.concurrent.Semaphore;
 
 /**
- * A budget of heap that the sequencers of a process share. Work waits for it in the order of
- * arrival, and runs alone if it needs all of it. Small work has a further quarter to itself, so
- * that it does not wait behind large work. Thread-safe.
+ * A budget of bytes that the threads of a process share. Work waits for it in the order of arrival,
+ * and runs alone if it needs all of it. Small work has a further quarter to itself, so that it does
+ * not wait behind large work. Thread-safe.
  */
-final class WorkingMemory {
-  /** For the changes of the groups in progress, and the states of their keys. */
-  static final WorkingMemory GROUPS = new WorkingMemory(Runtime.getRuntime().maxMemory() / 4);
+public final class WorkingMemory {
+  /** For the changes of the sequencers' groups in progress, and the states of their keys. */
+  public static final WorkingMemory GROUPS =
+      new WorkingMemory(Runtime.getRuntime().maxMemory() / 4);
 
   /** For the fetched bytes of the files whose rows partial upserts read. */
-  static final WorkingMemory OLD_FILES = new WorkingMemory(Runtime.getRuntime().maxMemory() / 8);
+  public static final WorkingMemory OLD_FILES =
+      new WorkingMemory(Runtime.getRuntime().maxMemory() / 8);
 
   private static final int UNIT_BYTE_COUNT = 1024;
   private static final int SMALL_WORK_DIVISOR = 64;
@@ -23,7 +27,7 @@ final class WorkingMemory {
   private final Semaphore smallWorkUnits;
 
   /** A part of the budget. Not thread-safe. */
-  final class Allocation implements AutoCloseable {
+  public final class Allocation implements AutoCloseable {
     private final int smallUnitCount;
     private int largeUnitCount;
 
@@ -33,7 +37,7 @@ final class WorkingMemory {
     }
 
     /** Returns whether the allocation has, or gets without a wait, {@code byteCount} in total. */
-    boolean tryGrowTo(long byteCount) {
+    public boolean tryGrowTo(long byteCount) {
       int missingCount = countUnits(byteCount) - smallUnitCount - largeUnitCount;
       if (missingCount <= 0) {
         return true;
@@ -51,18 +55,18 @@ final class WorkingMemory {
     }
   }
 
-  WorkingMemory(long byteCount) {
+  public WorkingMemory(long byteCount) {
     unitCount = countUnits(byteCount);
     largeWorkUnits = new Semaphore(unitCount, /* fair= */ true);
     smallWorkUnits = new Semaphore(unitCount / 4, /* fair= */ true);
   }
 
-  long getByteCount() {
+  public long getByteCount() {
     return (long) unitCount * UNIT_BYTE_COUNT;
   }
 
   /** Blocks until {@code byteCount} is free, or the whole budget if that is less. */
-  Allocation allocateBytes(long byteCount) {
+  public Allocation allocateBytes(long byteCount) {
     int count = Math.min(unitCount, countUnits(byteCount));
     if (count <= unitCount / SMALL_WORK_DIVISOR) {
       smallWorkUnits.acquireUninterruptibly(count);
@@ -73,6 +77,6 @@ final class WorkingMemory {
   }
 
   private static int countUnits(long byteCount) {
-    return Ints.saturatedCast((byteCount + UNIT_BYTE_COUNT - 1) / UNIT_BYTE_COUNT);
+    return Ints.saturatedCast(LongMath.divide(byteCount, UNIT_BYTE_COUNT, RoundingMode.CEILING));
   }
 }
