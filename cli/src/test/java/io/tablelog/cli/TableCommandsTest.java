@@ -191,6 +191,26 @@ class TableCommandsTest {
   }
 
   @Test
+  void showsTheBatchOfAGroupsOnlyOrSelectedMember() {
+    try (Catalog catalog = Catalog.openWarehouse(directory.resolve("warehouse").toString())) {
+      for (List<BatchId> batches :
+          List.of(
+              List.of(BatchId.of("single", 4242)),
+              List.of(BatchId.of("stream", 7171), BatchId.of("other", 1)))) {
+        try (Append append = catalog.loadTable("t").beginAppend()) {
+          BatchGroups.commitAppend(
+                  append, batches.stream().map(id -> GroupedBatch.of(id, "append")).toList())
+              .join();
+        }
+      }
+    }
+
+    assertThat(runner.runText("history", "t")).containsPattern("single +4242 ");
+    assertThat(runner.runText("history", "t", "--writer-id", "stream"))
+        .containsPattern("stream \\(group of 2\\) +7171 ");
+  }
+
+  @Test
   void altersInCommandLineOrder() {
     runner.runText(
         "alter",

@@ -1,13 +1,16 @@
 package io.tablelog.client;
 
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.message.TimestampedEntry;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableDefinitionCodec;
+import io.tablelog.core.state.StagedObject;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * One commit, without its files.
@@ -71,7 +74,7 @@ public record HistoryEntry(
         FileTotals.of(entry.getData().getAdded()),
         FileTotals.of(entry.getData().getRemoved()),
         definition.map(TableDefinitionCodec::decodeDefinition),
-        entry.getMembersList().stream()
+        streamBatches(entry.getMembersList())
             .map(
                 member ->
                     new Member(
@@ -80,6 +83,18 @@ public record HistoryEntry(
                         member.getPrincipal(),
                         member.getAppendedRowCount()))
             .toList());
+  }
+
+  /**
+   * The members of an Iceberg client's uploads are no batches. Without a batch id, the first of
+   * them has the append's principal and row count.
+   */
+  private static Stream<GroupMember> streamBatches(List<GroupMember> members) {
+    return Stream.concat(
+        members.stream().limit(1),
+        members.stream()
+            .skip(1)
+            .filter(member -> !member.getWriterId().startsWith(StagedObject.WRITER_PREFIX)));
   }
 
   private static Kind getKind(Entry entry) {

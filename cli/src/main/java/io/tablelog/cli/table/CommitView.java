@@ -7,6 +7,8 @@ import io.tablelog.client.HistoryEntry;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A commit as commands show it. A commit without a batch id has no writer id or batch number. */
@@ -56,18 +58,44 @@ record CommitView(
         entry.members().stream().map(MemberView::describeMember).toList());
   }
 
-  List<Object> toCells() {
+  /** A group's row describes its only member, or those of {@code selectedWriterId}. */
+  List<Object> toCells(@Nullable String selectedWriterId) {
+    List<MemberView> shown =
+        members.stream()
+            .filter(
+                member -> selectedWriterId == null || selectedWriterId.equals(member.writerId()))
+            .toList();
+    List<MemberView> named = members.size() == 1 || selectedWriterId != null ? shown : List.of();
+    String writerCell = joinValues(named, MemberView::writerId, writerId);
     return List.of(
         version,
         timestamp,
         operation,
-        members.isEmpty() ? replaceNull(writerId) : "(group of %s)".formatted(members.size()),
-        replaceNull(batch),
+        members.size() > 1
+            ? "%s (group of %s)".formatted(writerCell, members.size()).strip()
+            : writerCell,
+        named.size() > 1
+            ? joinValues(named, MemberView::batch, batch)
+            : replaceNull(named.isEmpty() ? batch : named.get(0).batch()),
         added.fileCount(),
         removed.fileCount(),
         added.rowCount(),
         removed.rowCount(),
-        replaceNull(principal));
+        joinValues(shown, MemberView::principal, principal));
+  }
+
+  /** Returns the distinct values of {@code members}, or {@code fallback} if they have none. */
+  private static String joinValues(
+      List<MemberView> members,
+      Function<MemberView, @Nullable Object> getValue,
+      @Nullable Object fallback) {
+    String values =
+        members.stream()
+            .map(member -> replaceNull(getValue.apply(member)).toString())
+            .filter(value -> !value.isEmpty())
+            .distinct()
+            .collect(Collectors.joining(","));
+    return values.isEmpty() ? replaceNull(fallback).toString() : values;
   }
 
   static Object replaceNull(@Nullable Object value) {

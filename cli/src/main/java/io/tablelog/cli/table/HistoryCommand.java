@@ -69,7 +69,7 @@ public final class HistoryCommand extends TableCommand {
     printItems(
         Iterators.transform(commits.iterator(), CommitView::describeEntry),
         CommitView.HEADER,
-        CommitView::toCells);
+        commit -> commit.toCells(writerId));
   }
 
   /** Reads backward in ranges of doubling size, so that a small limit reads little of the log. */
