@@ -57,13 +57,15 @@ abstract class StreamFixture extends SparkFixture {
     FileUtils.deleteDirectory(directory.resolve("checkpoint").toFile());
   }
 
+  final String readQueryId() throws IOException {
+    return new ObjectMapper()
+        .readTree(directory.resolve("checkpoint/metadata").toFile())
+        .get("id")
+        .asText();
+  }
+
   final void acceptInexactReplay(long epoch) throws IOException {
-    String queryId =
-        new ObjectMapper()
-            .readTree(directory.resolve("checkpoint/metadata").toFile())
-            .get("id")
-            .asText();
-    spark.conf().set("spark.tablelog.acceptInexactReplay", queryId + "/" + epoch);
+    spark.conf().set("spark.tablelog.acceptInexactReplay", readQueryId() + "/" + epoch);
   }
 
   final void allowWritesWithoutBatchId() {

@@ -3,7 +3,10 @@ package io.tablelog.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tablelog.client.Append;
+import io.tablelog.client.BatchGroups;
 import io.tablelog.client.BatchId;
+import io.tablelog.client.GroupedBatch;
 import io.tablelog.client.Table;
 import io.tablelog.jobs.DefaultStream;
 import java.nio.file.Files;
@@ -147,6 +150,26 @@ class StreamWriterIdTest extends StreamFixture {
     deleteFromCheckpoint("tablelog-sink", "commits/0");
     runStream(noRows, "output", "checkpoint", Map.of());
     assertThat(sinkFile).hasContent(expectedContent);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsTheMicroBatchThatIcebergsSinkCommitted(boolean hasExplicitId) throws Exception {
+    Dataset<Row> failing = readInput().where("assert_true(id < 0, 'injected') IS NULL");
+    assertThatThrownBy(() -> runStream(failing, "output", "checkpoint", Map.of()))
+        .hasStackTraceContaining("injected");
+    deleteFromCheckpoint("tablelog-sink");
+    // The server commits an epoch of Iceberg's sink as a member without a source id.
+    try (Append append = catalog.loadTable("output").beginAppend()) {
+      BatchId epoch = BatchId.of("spark-" + readQueryId(), 0);
+      BatchGroups.commitAppend(append, List.of(GroupedBatch.of(epoch, "append"))).join();
+    }
+    Map<String, String> options = hasExplicitId ? Map.of("writer-id", "events") : Map.of();
+
+    runStream(readInput(), "output", "checkpoint", options);
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    runStream(readInput(), "output", "checkpoint", options);
+    assertOutput("4");
   }
 
   private void copyInput(String checkpoint) throws Exception {

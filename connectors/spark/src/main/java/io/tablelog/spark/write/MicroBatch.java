@@ -115,18 +115,25 @@ record MicroBatch(
       return sourceId.equals(getSourceId());
     }
     // The first release stored only the offsets' hash, and nothing in foreachBatch. An adopted
-    // table stored nothing. Such a commit is from this micro-batch only if that was planned before
-    // it.
+    // table and Iceberg's sink stored nothing. Such a commit is from this micro-batch only if that
+    // was planned before it.
     Instant commitTime = table.readCommitTime(original);
     // Any batch job can have made a commit without a source id, so that case tolerates no skew.
-    return sourceId.isEmpty()
+    return (sourceId.isEmpty() && !isIcebergSinkCommit(original))
         ? planningTime.isBefore(commitTime)
         : replayed && mayPrecedeCommit(commitTime);
   }
 
   /** Like {@link #madeCommit}, for the sink, whose commits have a source id in every release. */
   boolean madeSinkCommit(Table table, CommittedBatch original) {
-    return !original.batch().sourceId().isEmpty() && madeCommit(table, original);
+    return (!original.batch().sourceId().isEmpty() || isIcebergSinkCommit(original))
+        && madeCommit(table, original);
+  }
+
+  /** A server commits the epochs of Iceberg's sink as appends without a source id. */
+  private boolean isIcebergSinkCommit(CommittedBatch original) {
+    return original.batch().sourceId().isEmpty()
+        && original.batch().writerId().equals(getQueryWriterId());
   }
 
   /** Returns whether this micro-batch may have been planned before {@code commitTime}. */
@@ -170,7 +177,8 @@ record MicroBatch(
         original.version(),
         table.getName(),
         restore.orElse(0));
-    return table.findDuplicate(original.batch(), operation).orElseThrow();
+    boolean changesSink = isIcebergSinkCommit(original) && operation.equals("streaming append");
+    return table.findDuplicate(original.batch(), changesSink ? "append" : operation).orElseThrow();
   }
 
   IllegalStateException createReuseError(Table table, CommittedBatch original) {
