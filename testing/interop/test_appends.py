@@ -197,8 +197,9 @@ def test_spark_stream_commits_each_epoch_once(warehouse, proxy, spark_writer, tm
         for name in "7", ".7.crc":
             (checkpoint / "commits" / name).unlink(missing_ok=True)
         spark_writer.run_sql(command)
-        # An old copy of the checkpoint repeats six epochs.
-        spark_writer.run_sql(command.replace(str(checkpoint), str(tmp_path / "old")))
+        # An old copy of the checkpoint would plan six epochs again, possibly with other input.
+        with pytest.raises(RuntimeError, match="is not a replay"):
+            spark_writer.run_sql(command.replace(str(checkpoint), str(tmp_path / "old")))
     check_batches(warehouse, "stream", 8)
 
 

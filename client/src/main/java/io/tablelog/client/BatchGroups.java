@@ -2,12 +2,16 @@ package io.tablelog.client;
 
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.GroupMember;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
+import io.tablelog.core.message.TimestampedEntry;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.service.TableService;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The calls for groups of batches that need no transaction. Internal to Tablelog's modules. */
 public final class BatchGroups {
@@ -51,6 +55,20 @@ public final class BatchGroups {
   public static CompletableFuture<Committed> confirmDuplicate(
       TableService service, String table, BatchId batch, String operation, long version) {
     return BatchHistory.confirmDuplicate(service, table, batch, operation, version, entry -> false);
+  }
+
+  /** Yields the entry of {@code version}, which may be redacted. */
+  public static CompletableFuture<TimestampedEntry> readEntry(
+      TableService service, String table, long version) {
+    return BatchHistory.readEntry(service, table, version);
+  }
+
+  /** Like {@link Table#listWriterIds}, for a caller that sends its own read requests. */
+  public static CompletableFuture<List<String>> listWriterIds(
+      Function<ReadRequest.Builder, CompletableFuture<ReadResponse>> sendRead,
+      String table,
+      long incarnation) {
+    return new WriterListing(sendRead, table, incarnation).listWriterIds("");
   }
 
   /** Validates and returns the member that a request to a sequencer describes. */

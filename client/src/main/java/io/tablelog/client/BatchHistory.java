@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import io.tablelog.core.batch.SourceIds;
-import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.GroupMember;
@@ -18,7 +17,6 @@ import io.tablelog.core.message.TimestampedEntry;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.TableService;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -90,10 +88,8 @@ final class BatchHistory {
   }
 
   CompletableFuture<List<String>> listWriterIds(String prefix) {
-    return collectWriterIds(ReadRequest.newBuilder(), prefix, new ArrayList<>())
-        .thenApply(
-            writerIds ->
-                writerIds.stream().filter(writerId -> !BatchId.isGenerated(writerId)).toList());
+    return new WriterListing(session::sendRead, session.getName(), session.getIncarnation())
+        .listWriterIds(prefix);
   }
 
   CompletableFuture<List<WriterInfo>> listWriters() {
@@ -108,42 +104,6 @@ final class BatchHistory {
     return findLastBatch(writerId)
         .thenApply(Optional::orElseThrow)
         .thenCompose(last -> readCommitTime(last).thenApply(time -> new WriterInfo(last, time)));
-  }
-
-  private CompletableFuture<List<String>> collectWriterIds(
-      ReadRequest.Builder selection, String prefix, List<String> writerIds) {
-    String upperBound =
-        writerIds.isEmpty()
-            ? prefix
-                + Character.toString(Character.MAX_CODE_POINT).repeat(BatchId.MAX_WRITER_ID_LENGTH)
-            : writerIds.get(writerIds.size() - 1);
-    // The bound skips the generated ids, whose count grows with the number of commits.
-    // It may be reserved or too long for a BatchId.
-    BatchKey bound =
-        BatchKey.newBuilder()
-            .setIncarnation(session.getIncarnation())
-            .setWriterId(BatchId.isGenerated(upperBound) ? BatchId.GENERATED_PREFIX : upperBound)
-            .build();
-    return session
-        .sendRead(selection.setIncludesPrecedingWriters(true).setBatch(bound))
-        .thenCompose(
-            response -> {
-              // An empty list is ambiguous. Exactly the releases that list writer ids set
-              // log_checksum.
-              checkState(
-                  response.hasLogChecksum(),
-                  "The server of table %s cannot list writer ids; upgrade the servers before their clients",
-                  session.getName());
-              List<String> matches =
-                  response.getPrecedingWriterIdsList().stream()
-                      .filter(writerId -> writerId.startsWith(prefix))
-                      .toList();
-              writerIds.addAll(matches);
-              return matches.isEmpty() || matches.size() < response.getPrecedingWriterIdsCount()
-                  ? completedFuture(writerIds)
-                  : collectWriterIds(
-                      TableSession.selectAtLeast(response.getVersion()), prefix, writerIds);
-            });
   }
 
   CompletableFuture<Optional<Committed>> findDuplicate(BatchId batch, String operation) {

@@ -80,8 +80,12 @@ abstract class IcebergAppendFixture {
     }
 
     HttpResponse<String> resumeRequest() {
+      return releaseRequest().join();
+    }
+
+    CompletableFuture<HttpResponse<String>> releaseRequest() {
       release.complete(null);
-      return response.join();
+      return response;
     }
   }
 
@@ -155,19 +159,22 @@ abstract class IcebergAppendFixture {
 
   /** Writes a file with one row for each of {@code tags}, in the partition of the first. */
   final DataFile writeFile(int id, String... tags) {
+    return writeFileAt(
+        view.locationProvider().newDataLocation(UUID.randomUUID() + ".parquet"), id, tags);
+  }
+
+  final DataFile writeFileAt(String location, int id, String... tags) {
     Record record = GenericRecord.create(view.schema());
     record.set(0, id);
     record.set(1, tags[0]);
     PartitionKey partition = new PartitionKey(view.spec(), view.schema());
     partition.partition(record);
-    String location =
-        view.locationProvider()
-            .newDataLocation(view.spec(), partition, UUID.randomUUID() + ".parquet");
     try {
       DataWriter<Record> writer =
           Parquet.writeData(view.io().newOutputFile(location))
               .forTable(view)
               .withPartition(partition)
+              .overwrite()
               .createWriterFunc(GenericParquetWriter::create)
               .build();
       try (writer) {

@@ -241,7 +241,7 @@ class IcebergForeignFileTest extends IcebergAppendFixture {
         .withPath(Files.copy(path, staged).toString())
         .withPartition(partition)
         .withFileSizeInBytes(Files.size(path))
-        .withRecordCount(1)
+        .withRecordCount(ParquetFooter.readFile(path).getRowCount())
         .build();
   }
 

@@ -68,7 +68,11 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
 
   /** Encodes a response with the {@link WriteOnlyView}, and a request's own snapshots. */
   public static byte[] encodeWriteOnlyTable(
-      IcebergLayout layout, TableHeader header, String directory, List<JsonNode> appended) {
+      IcebergLayout layout,
+      TableHeader header,
+      String directory,
+      String uniqueId,
+      List<JsonNode> appended) {
     ObjectNode metadata =
         describeTable(
             layout,
@@ -78,6 +82,10 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
             Map.of(
                 TableProperties.MANIFEST_MERGE_ENABLED,
                 "false",
+                // A key is decided once, and each driver of a Spark stream uses the same file
+                // names.
+                TableProperties.WRITE_DATA_LOCATION,
+                layout.getLocation(directory + "/data/" + uniqueId),
                 // Keeps partition values out of keys, and spreads the keys over S3's partitions.
                 TableProperties.OBJECT_STORE_ENABLED,
                 "true",

@@ -2,20 +2,16 @@ package io.tablelog.iceberg.write;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
-import io.tablelog.client.BatchGroups;
 import io.tablelog.client.BatchId;
-import io.tablelog.client.OperationMismatchException;
 import io.tablelog.core.engine.TableAccess.Authorization;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.Upload;
-import io.tablelog.core.format.BatchKey;
-import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.TableHeader;
@@ -23,9 +19,9 @@ import io.tablelog.core.index.FileSets;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.MemberRefusal;
-import io.tablelog.core.message.ReadRequest;
-import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.message.Refusal;
+import io.tablelog.core.part.PartWriter;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.schema.TableProperties;
@@ -37,31 +33,29 @@ import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Commits one request, and blocks. The entry's own batch is that of the manifest list. It has a
- * member for each new manifest and data file, and one for the client's batch id.
+ * Commits one request. The entry's own batch is that of the manifest list. It has a member for each
+ * new manifest and data file, and one for the client's batch id.
  *
  * <p>A refusal is committed too, under the batch of the manifest list, so no copy of a refused
  * request can land later.
  */
 final class AppendCommit {
   private static final Logger LOG = LoggerFactory.getLogger(AppendCommit.class);
-  private static final String OPERATION = "append";
+  static final String OPERATION = "append";
   private static final String REFUSAL_OPERATION = "refuse-append";
   private static final String DISCARD_OPERATION = "discard-repeated-batch";
   private static final int MAX_ATTEMPT_COUNT = 16;
   private static final int FILE_CONCURRENCY = 8;
-  private static final int LOOKUP_CONCURRENCY = 64;
 
   /** What all requests of a server share. */
   record Context(
@@ -72,59 +66,81 @@ final class AppendCommit {
       ScratchDirectory scratch,
       Scheduler scheduler) {}
 
-  /** The objects of a request that no earlier request has appended. */
-  private record NewObjects(
-      List<StagedObject> manifests,
-      List<StagedObject> dataFiles,
-      Map<StagedObject, Set<Integer>> partitionColumnIds) {}
+  /** A request for the committer, and the upload of its copies. */
+  private record PreparedAppend(CommitRequest.Builder request, Upload upload) {}
 
   private final Context context;
   private final TableEngine engine;
   private final Authorization authorization;
   private final Optional<BatchId> batchId;
-  private final Optional<BatchId> previousEpoch;
+  private final Optional<SparkEpoch> epoch;
+  private final List<StagedObject> earlierManifestLists;
   private final StagedObject manifestList;
   private TableState head;
+  private int attemptCount;
 
+  /** Blocks. */
   AppendCommit(
       Context context, TableEngine engine, Authorization authorization, AppendRequest request) {
     this.context = context;
     this.engine = engine;
     this.authorization = authorization;
     this.batchId = request.batchId();
-    this.previousEpoch = request.findPreviousEpoch();
+    this.epoch = request.findEpoch();
+    this.earlierManifestLists =
+        request.listEarlierManifestLists().stream()
+            .map(location -> StagingArea.parseLocation(engine.getStore(), location))
+            .toList();
     this.manifestList = StagingArea.parseLocation(engine.getStore(), request.getManifestList());
     this.head = Transfers.awaitResult(engine.confirmHead());
   }
 
   /**
-   * Returns once the request's rows are in the table.
+   * Completes once the request's rows are in the table. It fails with {@link
+   * IllegalArgumentException} only if the request has not landed, and never will.
    *
-   * @throws IllegalArgumentException only if the request has not landed, and never will
+   * @param executor runs the steps that block. The wait for a reservation occupies no thread.
    */
-  void commitRequest() {
-    for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
-      if (isDuplicate()) {
-        return;
-      }
-      try {
-        if (tryCommit()) {
-          return;
-        }
-      } catch (IllegalArgumentException refusal) {
-        if (isFinalRefusal(refusal)) {
-          throw refusal;
-        }
-      }
+  CompletableFuture<Void> commitRequest(Executor executor) {
+    return Futures.repeatStep(
+        () ->
+            CompletableFuture.completedFuture(null)
+                .thenComposeAsync(unused -> startAttempt(executor), executor));
+  }
+
+  /** Yields whether another attempt is needed. */
+  private CompletableFuture<Boolean> startAttempt(Executor executor) {
+    checkState(
+        attemptCount < MAX_ATTEMPT_COUNT,
+        "The table changed during each of %s attempts",
+        MAX_ATTEMPT_COUNT);
+    if (attemptCount++ > 0) {
       refreshHead();
     }
-    throw new IllegalStateException(
-        "The table changed during each of " + MAX_ATTEMPT_COUNT + " attempts");
+    if (isDuplicate()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return Futures.callOperation(
+            () -> {
+              PreparedAppend append = prepareAppend();
+              return submitRequest(append.request())
+                  .thenApplyAsync(response -> !isAccepted(response, append.upload()), executor);
+            })
+        .exceptionallyAsync(
+            wrapped -> {
+              Throwable failure = Futures.unwrapFailure(wrapped);
+              if (failure instanceof IllegalArgumentException refusal && !isFinalRefusal(refusal)) {
+                return true;
+              }
+              throw new CompletionException(failure);
+            },
+            executor);
   }
 
   private boolean isDuplicate() {
-    Optional<String> outcome = Transfers.awaitResult(findOutcome(manifestList.getBatchKey()));
-    if (outcome.equals(Optional.of(Outcome.APPENDED.name()))) {
+    Optional<String> outcome = getBatches().findOutcome(manifestList);
+    if (outcome.equals(Optional.of(Outcome.APPENDED.name()))
+        || outcome.equals(Optional.of(Outcome.DISCARDED.name()))) {
       return true;
     }
     if (isBatchCommitted()) {
@@ -140,26 +156,24 @@ final class AppendCommit {
     return false;
   }
 
-  /** Throws {@link IllegalArgumentException} if another operation has committed the batch id. */
+  /** Throws {@link IllegalArgumentException} if other work has committed the batch id. */
   private boolean isBatchCommitted() {
-    Optional<BatchRecord> original =
-        batchId.flatMap(id -> Transfers.awaitResult(findBatch(createBatchKey(id))));
-    if (original.isEmpty()) {
-      return false;
+    BatchLookup batches = getBatches();
+    if (epoch.isPresent()) {
+      try {
+        return epoch.get().isCommitted(batches);
+      } catch (IllegalArgumentException refusal) {
+        // Another copy of this request, and the next epoch, may have landed meanwhile.
+        if (batches.hasOutcome(manifestList, Outcome.APPENDED)) {
+          return true;
+        }
+        throw refusal;
+      }
     }
-    try {
-      var unused =
-          Transfers.awaitResult(
-              BatchGroups.confirmDuplicate(
-                  engine,
-                  engine.getName(),
-                  batchId.orElseThrow(),
-                  OPERATION,
-                  original.get().getVersion()));
-    } catch (OperationMismatchException mismatch) {
-      throw new IllegalArgumentException(mismatch.getMessage(), mismatch);
-    }
-    return true;
+    return batchId
+        .flatMap(id -> Transfers.awaitResult(batches.findBatch(id.writerId(), id.batchNumber())))
+        .map(original -> batches.confirmDuplicate(original, OPERATION))
+        .isPresent();
   }
 
   /** The files of a rerun hold copies of committed rows, which a purge would otherwise leave. */
@@ -167,26 +181,30 @@ final class AppendCommit {
     try {
       NewObjects objects = listNewObjects();
       Entry.Builder entry = createEntry(DISCARD_OPERATION, Outcome.DISCARDED);
-      for (StagedObject object : Iterables.concat(objects.manifests(), objects.dataFiles())) {
+      for (ManifestEntry file : objects.dataFiles()) {
+        addMember(entry, file.object().createMember(Outcome.DISCARDED));
+      }
+      for (StagedObject object : objects.metadata()) {
         addMember(entry, object.createMember(Outcome.DISCARDED));
       }
-      var unused = sendRequest(createRequest(entry));
+      var unused = Transfers.awaitResult(submitRequest(createRequest(entry)));
     } catch (RuntimeException failure) {
       LOG.debug("Cleanup must expire the files of a repeated batch", failure);
     }
   }
 
-  /** Returns false if another request has changed what this one must commit. */
-  private boolean tryCommit() {
+  private PreparedAppend prepareAppend() {
     TableHeader header = head.getHeader();
     checkTable(header);
-    if (!header.getPromotionId().isEmpty()) {
-      previousEpoch.ifPresent(this::checkCommitted);
-    }
-    getStagingArea().checkLease(manifestList);
+    epoch.ifPresent(current -> current.checkPredecessor(getBatches()));
+    getStagingArea().checkReadable(manifestList);
     CompletableFuture<CommitResponse> renewal =
         context.stagingLeases().renewLease(engine.getName(), manifestList.leaseId());
     NewObjects objects = listNewObjects();
+    objects.checkRepeatedFiles(getBatches());
+    checkArgument(
+        batchId.isEmpty() || !objects.hasOnlyRepeatedFiles(),
+        "The new batch id names only files whose names have been appended, and a name commits only once; if these files have other rows, upload them under new names");
     Upload upload = context.copyLeases().allocateUpload(engine.getName(), header.getIncarnation());
     var copier =
         new StagedFileCopier(
@@ -196,26 +214,32 @@ final class AppendCommit {
             context.scratch().getPath());
     List<DataFile> copies =
         Transfers.runOnThreads(
-            objects.dataFiles(),
-            FILE_CONCURRENCY,
-            file ->
-                copier.copyFile(
-                    file.key(),
-                    objects.partitionColumnIds().getOrDefault(file, Set.of()),
-                    upload,
-                    context.scheduler().createUniqueId()));
-    // If the lease is closed, the commit is refused too.
+                objects.dataFiles(),
+                FILE_CONCURRENCY,
+                file -> copier.copyFile(file, upload, context.scheduler().createUniqueId()))
+            .stream()
+            .filter(file -> file.getPhysicalRowCount() > 0)
+            .sorted()
+            .toList();
+    FileSet added =
+        Transfers.awaitResult(
+            FileSets.stageFiles(copies, new PartWriter(engine.getParts(), upload)));
+    // If the lease is closed, the members of its files are refused too.
     var unused = Transfers.awaitResult(renewal);
-    CommitResponse response =
-        sendRequest(
-            createRequest(createAppend(objects, copies))
-                .setRequiredDefinitionVersion(header.getDefinitionVersion()));
+    return new PreparedAppend(
+        createRequest(createAppend(objects, added))
+            .setRequiredDefinitionVersion(header.getDefinitionVersion()),
+        upload);
+  }
+
+  /** Returns false if another request has changed what this one must commit. */
+  private boolean isAccepted(CommitResponse response, Upload upload) {
     if (response.hasAccepted()) {
       return true;
     }
     switch (response.getRefusal().getReason()) {
       case LEASE_CLOSED ->
-          context.copyLeases().discardLease(engine.getName(), header.getIncarnation(), upload);
+          context.copyLeases().discardLease(engine.getName(), manifestList.incarnation(), upload);
       case MEMBERS_REFUSED -> checkMembers(response.getRefusal());
       case DEFINITION_CHANGED, SOURCE_MISMATCH -> {}
       default -> throw new IllegalArgumentException(response.getRefusal().getMessage());
@@ -248,27 +272,20 @@ final class AppendCommit {
         AppendRequest.BATCH);
   }
 
-  /** A stream's checkpoint can be ahead of a replica that was promoted without a fence. */
-  private void checkCommitted(BatchId epoch) {
-    checkArgument(
-        Transfers.awaitResult(findBatch(createBatchKey(epoch))).isPresent(),
-        "The table is a promoted replica, and lacks epoch %s of writerId=%s; rewind the stream's checkpoint to the batch after the one that `tablelog writers` shows",
-        epoch.batchNumber(),
-        epoch.writerId());
-  }
-
   /** Commits {@code refusal}, unless the request's rows have landed since the attempt began. */
   private boolean isFinalRefusal(IllegalArgumentException refusal) {
     refreshHead();
     if (refusal instanceof MissingObjectException missing
-        && Transfers.awaitResult(findOutcome(missing.getObject().getBatchKey())).isPresent()) {
+        && getBatches().findOutcome(missing.getObject()).isPresent()) {
       return false;
     }
     // Nothing lands in an incarnation that has ended, or after a fence.
     if (hasSameIncarnation() && !head.getHeader().hasFence() && !isBatchCommitted()) {
       CommitResponse response;
       try {
-        response = sendRequest(createRequest(createEntry(REFUSAL_OPERATION, Outcome.REFUSED)));
+        response =
+            Transfers.awaitResult(
+                submitRequest(createRequest(createEntry(REFUSAL_OPERATION, Outcome.REFUSED))));
       } catch (IllegalArgumentException failure) {
         throw new IllegalStateException("Cannot commit the refusal: " + refusal, failure);
       }
@@ -277,50 +294,17 @@ final class AppendCommit {
         return false;
       }
     }
-    return !Transfers.awaitResult(findOutcome(manifestList.getBatchKey()))
-            .equals(Optional.of(Outcome.APPENDED.name()))
-        && !isBatchCommitted();
+    return !getBatches().hasOutcome(manifestList, Outcome.APPENDED) && !isBatchCommitted();
   }
 
   private NewObjects listNewObjects() {
-    StagingArea staging = getStagingArea();
-    List<StagedObject> manifests = selectNewObjects(staging.listManifests(manifestList));
-    Map<StagedObject, Set<Integer>> dataFiles = new LinkedHashMap<>();
-    for (StagedObject manifest : manifests) {
-      dataFiles.putAll(staging.listDataFiles(manifest));
-      StagingArea.checkFileCount(dataFiles.size());
-    }
-    return new NewObjects(manifests, selectNewObjects(List.copyOf(dataFiles.keySet())), dataFiles);
+    return NewObjects.listObjects(
+        getStagingArea(), getBatches(), manifestList, earlierManifestLists);
   }
 
-  /** Looks up each object before any check, so an appended one need not exist or have a lease. */
-  private List<StagedObject> selectNewObjects(List<StagedObject> objects) {
-    List<Optional<String>> outcomes =
-        Transfers.runConcurrently(
-            objects, LOOKUP_CONCURRENCY, object -> findOutcome(object.getBatchKey()));
-    List<StagedObject> newObjects = new ArrayList<>();
-    for (int index = 0; index < objects.size(); index++) {
-      StagedObject object = objects.get(index);
-      if (outcomes.get(index).isEmpty()) {
-        getStagingArea().checkLease(object);
-        newObjects.add(object);
-      } else {
-        checkArgument(
-            outcomes.get(index).get().equals(Outcome.APPENDED.name()),
-            "%s has the outcome %s, and can no longer commit; write it again",
-            engine.getStore().getLocation(object.key()),
-            outcomes.get(index).get());
-      }
-    }
-    return newObjects;
-  }
-
-  private Entry.Builder createAppend(NewObjects objects, List<DataFile> copies) {
-    List<DataFile> added =
-        copies.stream().filter(file -> file.getPhysicalRowCount() > 0).sorted().toList();
+  private Entry.Builder createAppend(NewObjects objects, FileSet added) {
     Entry.Builder entry =
-        createEntry(OPERATION, Outcome.APPENDED)
-            .setData(DataChange.newBuilder().setAdded(FileSets.createInline(FileList.of(added))));
+        createEntry(OPERATION, Outcome.APPENDED).setData(DataChange.newBuilder().setAdded(added));
     if (batchId.isPresent()) {
       addMember(
           entry,
@@ -328,12 +312,17 @@ final class AppendCommit {
               .setWriterId(batchId.get().writerId())
               .setBatchNumber(batchId.get().batchNumber()));
     }
-    for (StagedObject object : Iterables.concat(objects.dataFiles(), objects.manifests())) {
+    for (ManifestEntry file : objects.dataFiles()) {
+      addMember(
+          entry,
+          file.object().createMember(Outcome.APPENDED).setRequestId(file.computeFingerprint()));
+    }
+    for (StagedObject object : objects.metadata()) {
       addMember(entry, object.createMember(Outcome.APPENDED));
     }
     // The history shows the rows under the client's batch id, if there is one.
-    if (!added.isEmpty()) {
-      entry.getMembersBuilder(0).setAppendedRowCount(entry.getData().getAdded().getRowCount());
+    if (added.getFileCount() > 0) {
+      entry.getMembersBuilder(0).setAppendedRowCount(added.getRowCount());
     }
     return entry;
   }
@@ -359,52 +348,37 @@ final class AppendCommit {
     return CommitRequest.newBuilder().setRecord(LogRecord.newBuilder().setEntry(entry));
   }
 
-  private CommitResponse sendRequest(CommitRequest.Builder request) {
-    request.setTable(engine.getName());
-    while (true) {
-      CommitResponse response;
-      try {
-        response = Transfers.awaitResult(context.committer().submitCommit(request.build()));
-      } catch (ServiceException failure) {
-        if (failure.getCode() == ServiceException.Code.INVALID_REQUEST) {
-          throw new IllegalArgumentException(failure.getMessage(), failure);
-        }
-        throw failure;
-      }
-      if (!response.hasRetryAfterMs()) {
-        return response;
-      }
-      Transfers.awaitResult(
-          context.scheduler().completeAfter(Duration.ofMillis(response.getRetryAfterMs())));
-    }
+  /** Repeats {@code request} for as long as the committer delays it. */
+  private CompletableFuture<CommitResponse> submitRequest(CommitRequest.Builder request) {
+    CommitRequest built = request.setTable(engine.getName()).build();
+    AtomicReference<CommitResponse> last = new AtomicReference<>();
+    return Futures.repeatStep(
+            () ->
+                context
+                    .committer()
+                    .submitCommit(built)
+                    .thenCompose(
+                        response -> {
+                          last.set(response);
+                          return response.hasRetryAfterMs()
+                              ? context
+                                  .scheduler()
+                                  .completeAfter(Duration.ofMillis(response.getRetryAfterMs()))
+                                  .thenApply(unused -> true)
+                              : CompletableFuture.completedFuture(false);
+                        }))
+        .thenApply(unused -> requireNonNull(last.get()))
+        .exceptionallyCompose(
+            wrapped ->
+                CompletableFuture.failedFuture(
+                    Futures.unwrapFailure(wrapped) instanceof ServiceException failure
+                            && failure.getCode() == ServiceException.Code.INVALID_REQUEST
+                        ? new IllegalArgumentException(failure.getMessage(), failure)
+                        : wrapped));
   }
 
-  private CompletableFuture<Optional<String>> findOutcome(BatchKey key) {
-    return findBatch(key).thenApply(batch -> batch.map(BatchRecord::getSourceId));
-  }
-
-  /** Yields a committed batch, from a state at least as new as {@link #head}. */
-  private CompletableFuture<Optional<BatchRecord>> findBatch(BatchKey key) {
-    return engine
-        .readSnapshot(
-            ReadRequest.newBuilder()
-                .setTable(engine.getName())
-                .setMinimumVersion(head.getVersion())
-                .setMaxStalenessMs(Duration.ofMinutes(1).toMillis())
-                .setKnownDefinitionVersion(head.getHeader().getDefinitionVersion())
-                .setBatch(key)
-                .build())
-        .thenApply(
-            response ->
-                Optional.of(response).filter(ReadResponse::hasBatch).map(ReadResponse::getBatch));
-  }
-
-  private BatchKey createBatchKey(BatchId id) {
-    return BatchKey.newBuilder()
-        .setIncarnation(manifestList.incarnation())
-        .setWriterId(id.writerId())
-        .setBatchNumber(id.batchNumber())
-        .build();
+  private BatchLookup getBatches() {
+    return new BatchLookup(engine, head, manifestList.incarnation());
   }
 
   private boolean hasSameIncarnation() {

@@ -79,12 +79,17 @@ public record AppendRequest(List<JsonNode> snapshots, Optional<BatchId> batchId)
     return location.substring(warehouseLocation.length(), end);
   }
 
-  /** Returns the batch that must be committed already, as a stream commits every epoch. */
-  Optional<BatchId> findPreviousEpoch() {
-    return batchId
-        .filter(id -> id.batchNumber() > 0)
-        .filter(id -> snapshots.get(0).path("summary").has(SPARK_EPOCH))
-        .map(id -> BatchId.of(id.writerId(), id.batchNumber() - 1));
+  Optional<SparkEpoch> findEpoch() {
+    return parseEpoch(snapshots.get(0).path("summary"));
+  }
+
+  /** Returns the locations of the other manifest lists than {@link #getManifestList}. */
+  List<String> listEarlierManifestLists() {
+    return snapshots.stream()
+        .map(snapshot -> JsonUtil.getString("manifest-list", snapshot))
+        .filter(location -> !location.equals(getManifestList()))
+        .distinct()
+        .toList();
   }
 
   /** Returns the location of the last snapshot's manifest list, which covers the earlier ones. */
@@ -102,15 +107,19 @@ public record AppendRequest(List<JsonNode> snapshots, Optional<BatchId> batchId)
         "A streaming sink cannot set %s or %s",
         WRITER_ID,
         BATCH);
-    if (summary.has(SPARK_EPOCH)) {
-      return Optional.of(
-          BatchId.of(
-              "spark-" + JsonUtil.getString("spark.sql.streaming.queryId", summary),
-              parseNumber(SPARK_EPOCH, summary)));
-    }
     return isNamed
         ? Optional.of(
             BatchId.of(JsonUtil.getString(WRITER_ID, summary), parseNumber(BATCH, summary)))
+        : parseEpoch(summary).map(SparkEpoch::getBatchId);
+  }
+
+  private static Optional<SparkEpoch> parseEpoch(JsonNode summary) {
+    return summary.has(SPARK_EPOCH)
+        ? Optional.of(
+            new SparkEpoch(
+                JsonUtil.getString("spark.sql.streaming.queryId", summary),
+                parseNumber(SPARK_EPOCH, summary),
+                summary.path("added-records").asLong()))
         : Optional.empty();
   }
 

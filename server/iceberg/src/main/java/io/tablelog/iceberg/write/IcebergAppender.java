@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.TableAccess.Authorization;
 import io.tablelog.core.engine.TableEngine;
@@ -30,21 +29,18 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 
 /** Serves the write-only view of tables, and commits the appends to it. Thread-safe. */
 public final class IcebergAppender implements AutoCloseable {
-  private static final int REQUEST_CONCURRENCY = 128;
+  private static final int THREAD_COUNT = 128;
 
   /** After this time a server writes the view's manifest list again, in case it has been lost. */
   private static final Duration MANIFEST_LIST_PERIOD = Duration.ofMinutes(10);
 
   private final EnginePool pool;
   private final AppendCommit.Context context;
-  private final ExecutorService executor = createExecutor();
+  private final TableExecutors executors = new TableExecutors(THREAD_COUNT);
   private final Cache<String, Boolean> preparedTables =
       CacheBuilder.newBuilder().expireAfterWrite(MANIFEST_LIST_PERIOD).build();
 
@@ -73,9 +69,10 @@ public final class IcebergAppender implements AutoCloseable {
   public CompletableFuture<byte[]> commitAppend(
       String table, Authorization authorization, AppendRequest request) {
     TableEngine engine = pool.getEngine(table);
-    return CompletableFuture.runAsync(
-            () -> new AppendCommit(context, engine, authorization, request).commitRequest(),
-            executor)
+    Executor executor = executors.getExecutor(engine.getName());
+    return CompletableFuture.supplyAsync(
+            () -> new AppendCommit(context, engine, authorization, request), executor)
+        .thenCompose(commit -> commit.commitRequest(executor))
         .thenCompose(
             unused ->
                 Futures.callOperation(
@@ -96,7 +93,7 @@ public final class IcebergAppender implements AutoCloseable {
 
   @Override
   public void close() {
-    executor.shutdownNow();
+    executors.close();
     context.stores().close();
     context.scratch().close();
   }
@@ -125,6 +122,7 @@ public final class IcebergAppender implements AutoCloseable {
                     layout,
                     header,
                     StagedObject.getDirectory(leaseId, header.getIncarnation()),
+                    context.scheduler().createUniqueId(),
                     appended));
   }
 
@@ -137,21 +135,5 @@ public final class IcebergAppender implements AutoCloseable {
                 WriteOnlyView.MANIFEST_LIST_KEY,
                 WriteOnlyView.encodeManifestList(engine.getStore()))
             .thenRun(() -> preparedTables.put(engine.getName(), true));
-  }
-
-  private static ExecutorService createExecutor() {
-    ThreadPoolExecutor executor =
-        new ThreadPoolExecutor(
-            REQUEST_CONCURRENCY,
-            REQUEST_CONCURRENCY,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(),
-            new ThreadFactoryBuilder()
-                .setDaemon(true)
-                .setNameFormat("tablelog-iceberg-append-%d")
-                .build());
-    executor.allowCoreThreadTimeOut(true);
-    return executor;
   }
 }

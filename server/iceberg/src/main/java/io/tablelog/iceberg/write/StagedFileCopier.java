@@ -3,6 +3,7 @@ package io.tablelog.iceberg.write;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.file.Upload;
@@ -28,6 +29,7 @@ import io.tablelog.parquet.store.DamagedObjectException;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
+import io.tablelog.parquet.store.WorkingMemory;
 import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.storage.ObjectNotFoundException;
 import io.tablelog.storage.ObjectStore;
@@ -38,8 +40,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.avro.AvroSchemaUtil;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.RowGroup;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,28 +56,47 @@ record StagedFileCopier(
     TableDefinition definition, ObjectStore store, FileStores stores, Path temporaryDirectory) {
   private static final long REWRITE_MEMORY_BYTE_COUNT = 16 << 20;
 
-  /**
-   * Blocks, and throws {@link IllegalArgumentException} if the table cannot have the file.
-   *
-   * @param partitionColumnIds the columns for which the file's manifest entry has a partition value
-   */
-  DataFile copyFile(
-      String stagedKey, Set<Integer> partitionColumnIds, Upload upload, String uniqueId) {
+  /** For the pages that the checks and rewrites of all requests hold. */
+  private static final WorkingMemory HEAP = new WorkingMemory(Runtime.getRuntime().maxMemory() / 8);
+
+  /** For the downloads of all requests. It is allocated before {@link #HEAP}. */
+  private static final WorkingMemory DISK = new WorkingMemory(2L << 30);
+
+  private record CheckedFile(boolean isExact, Partition partition) {}
+
+  /** Blocks, and throws {@link IllegalArgumentException} if the table cannot have the file. */
+  DataFile copyFile(ManifestEntry entry, Upload upload, String uniqueId) {
+    return callWithBudget(DISK, entry.byteCount(), () -> checkAndCopy(entry, upload, uniqueId));
+  }
+
+  private DataFile checkAndCopy(ManifestEntry entry, Upload upload, String uniqueId) {
+    String stagedKey = entry.object().key();
     Path local = temporaryDirectory.resolve(uniqueId + ".parquet");
     try {
       Transfers.awaitResult(store.downloadFile(stagedKey, local));
       ParquetFooter footer = ParquetFooter.readFile(local);
+      checkArgument(
+          footer.getByteCount() == entry.byteCount() && footer.getRowCount() == entry.rowCount(),
+          "it has %s bytes and %s rows, but its manifest states %s bytes and %s rows",
+          footer.getByteCount(),
+          footer.getRowCount(),
+          entry.byteCount(),
+          entry.rowCount());
       checkChildren(footer, footer.getRoot(), Schema.ROOT_ID, definition.getSchema().getFields());
-      checkPartitionColumns(footer, partitionColumnIds);
-      boolean isExact = FileProfile.checkForeignFile(footer, FileRanges.ofFile(local)).isExact();
-      Partition partition =
-          computePartition(footer.describeFile(definition).setPath(local.toString()).build());
+      checkPartitionColumns(footer, entry.partitionColumnIds());
+      CheckedFile checked =
+          callWithBudget(HEAP, estimateCheckByteCount(footer), () -> checkValues(footer, local));
       DataFile.Builder file =
           footer
-              .describeFile(definition.withPartitionSpec(partition.getSpec()))
-              .setPartition(partition);
-      if (!isExact && footer.getRowCount() > 0) {
-        return rewriteFile(file.setPath(local.toString()).build(), upload.createDataKey(uniqueId));
+              .describeFile(definition.withPartitionSpec(checked.partition().getSpec()))
+              .setPartition(checked.partition());
+      if (!checked.isExact() && footer.getRowCount() > 0) {
+        return callWithBudget(
+            HEAP,
+            estimateRewriteByteCount(footer),
+            () ->
+                rewriteFile(
+                    file.setPath(local.toString()).build(), upload.createDataKey(uniqueId)));
       }
       String key = ExactFileNames.derivePath(upload.createDataKey(uniqueId));
       Transfers.awaitResult(store.uploadFile(key, local));
@@ -84,6 +109,45 @@ record StagedFileCopier(
     } finally {
       ScratchDirectory.deleteDirectory(local);
     }
+  }
+
+  private CheckedFile checkValues(ParquetFooter footer, Path local) {
+    return new CheckedFile(
+        FileProfile.checkForeignFile(footer, FileRanges.ofFile(local)).isExact(),
+        computePartition(footer.describeFile(definition).setPath(local.toString()).build()));
+  }
+
+  private static <T> T callWithBudget(WorkingMemory budget, long byteCount, Supplier<T> work) {
+    WorkingMemory.Allocation allocation = budget.allocateBytes(byteCount);
+    try (allocation) {
+      return work.get();
+    }
+  }
+
+  /** A check reads one chunk at a time, and a page or dictionary can be as large as its chunk. */
+  private static long estimateCheckByteCount(ParquetFooter footer) {
+    return footer.getMetadata().getRow_groups().stream()
+        .flatMapToLong(StagedFileCopier::estimateChunkByteCounts)
+        .max()
+        .orElse(0);
+  }
+
+  private static long estimateRewriteByteCount(ParquetFooter footer) {
+    return REWRITE_MEMORY_BYTE_COUNT
+        + footer.getMetadata().getRow_groups().stream()
+            .mapToLong(group -> estimateChunkByteCounts(group).sum())
+            .max()
+            .orElse(0);
+  }
+
+  /** A long page is copied once while it is read. A damaged footer may state any size. */
+  private static LongStream estimateChunkByteCounts(RowGroup group) {
+    return group.getColumns().stream()
+        .filter(ColumnChunk::isSetMeta_data)
+        .map(ColumnChunk::getMeta_data)
+        .mapToLong(
+            chunk -> chunk.getTotal_uncompressed_size() + 2 * chunk.getTotal_compressed_size())
+        .map(byteCount -> Longs.constrainToRange(byteCount, 0, HEAP.getByteCount()));
   }
 
   private DataFile rewriteFile(DataFile file, String key) {

@@ -16,9 +16,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -29,8 +27,8 @@ import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.util.JsonUtil;
 
 /**
- * The staged objects of {@code principal} as of {@code head}. Nothing outside its leases is read.
- * The reads block, and each refusal is an {@link IllegalArgumentException}.
+ * The staged objects of {@code principal} as of {@code head}. Only its own leases and closed ones
+ * are read. The reads block, and each refusal is an {@link IllegalArgumentException}.
  */
 record StagingArea(ObjectStore store, TableState head, String principal) {
   static final int MAX_FILE_COUNT = 2000;
@@ -61,16 +59,28 @@ record StagingArea(ObjectStore store, TableState head, String principal) {
     return object.get();
   }
 
+  boolean hasOpenLease(StagedObject object) {
+    Lease lease = head.getLeases().get(object.leaseId());
+    return lease != null
+        && object.incarnation() == head.getHeader().getIncarnation()
+        && StagingLeases.belongsTo(lease, principal);
+  }
+
   /** Throws unless {@code object} lies under an open lease of the principal. */
   void checkLease(StagedObject object) {
-    Lease lease = head.getLeases().get(object.leaseId());
+    checkReadable(object);
     checkArgument(
-        lease != null && object.incarnation() == head.getHeader().getIncarnation(),
-        "leaseId=%s of %s is not open; load the table again, and write new files",
+        hasOpenLease(object),
+        "leaseId=%s of %s is not open, and that file has not been appended; load the table again, and write it again",
         object.leaseId(),
         store.getLocation(object.key()));
+  }
+
+  /** A manifest under a closed lease may still repeat files that have been appended. */
+  void checkReadable(StagedObject object) {
+    Lease lease = head.getLeases().get(object.leaseId());
     checkArgument(
-        StagingLeases.belongsTo(lease, principal),
+        lease == null || StagingLeases.belongsTo(lease, principal),
         "%s is outside the table's location for this principal",
         store.getLocation(object.key()));
   }
@@ -92,20 +102,20 @@ record StagingArea(ObjectStore store, TableState head, String principal) {
         .toList();
   }
 
-  /**
-   * Returns each data file, with the ids of the columns for which its entry has a partition value.
-   */
-  Map<StagedObject, Set<Integer>> listDataFiles(StagedObject manifest) {
-    Map<StagedObject, Set<Integer>> files = new LinkedHashMap<>();
+  List<ManifestEntry> listDataFiles(StagedObject manifest) {
+    List<ManifestEntry> files = new ArrayList<>();
     AvroFile content = readFile(manifest);
     for (GenericRecord entry : content.records()) {
       checkArgument(
           !getField(entry, "status").equals(STATUS_DELETED),
           "This catalog accepts only appends, but a manifest entry has the status DELETED");
       Object file = getField(entry, "data_file");
-      files.put(
-          parseLocation(store, getText(file, "file_path")),
-          listPartitionColumnIds(file, content.partitionFields()));
+      files.add(
+          new ManifestEntry(
+              parseLocation(store, getText(file, "file_path")),
+              getCount(file, "file_size_in_bytes"),
+              getCount(file, "record_count"),
+              listPartitionColumnIds(file, content.partitionFields())));
     }
     return files;
   }
@@ -150,7 +160,7 @@ record StagingArea(ObjectStore store, TableState head, String principal) {
   }
 
   private byte[] readBytes(StagedObject object) {
-    checkLease(object);
+    checkReadable(object);
     String location = store.getLocation(object.key());
     try {
       byte[] bytes = Transfers.awaitResult(store.getRange(object.key(), 0, FIRST_READ_BYTE_COUNT));
@@ -164,8 +174,20 @@ record StagingArea(ObjectStore store, TableState head, String principal) {
           MAX_MANIFEST_BYTE_COUNT);
       return bytes;
     } catch (ObjectNotFoundException missing) {
+      checkArgument(
+          hasOpenLease(object),
+          "leaseId=%s is not open, and %s does not exist; an earlier request may have appended its files, so load the table again, and repeat the append with the same files",
+          object.leaseId(),
+          location);
       throw new MissingObjectException(object.key(), location);
     }
+  }
+
+  private static long getCount(Object value, String name) {
+    if (getField(value, name) instanceof Long count && count >= 0) {
+      return count;
+    }
+    throw new IllegalArgumentException("A manifest has an invalid " + name);
   }
 
   private static String getText(Object value, String name) {

@@ -1,0 +1,232 @@
+package io.tablelog.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.tablelog.client.Append;
+import io.tablelog.client.Backup;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.HistoryEntry;
+import io.tablelog.client.ReplicaPromotion;
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.state.StagedObject;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Transaction;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Requests that repeat a file name or an epoch, with or without repeating its rows. */
+@Tag("slow")
+class IcebergAppendRetryTest extends IcebergAppendFixture {
+  private static final String FILE_NAME = "export.parquet";
+  private static final Duration ONE_HOUR = Duration.ofHours(1);
+
+  @Test
+  void refusesAReusedNameWithAnotherSize() throws IOException {
+    beginAppend(writeFileAt(getFixedLocation(), 1, "a")).commit();
+    DataFile reused = writeFileAt(getFixedLocation(), 2, "a", "a");
+    cleanUpAtAge(ONE_HOUR);
+
+    assertResponse(sendAppend(beginAppend(reused, writeFile(3, "a"))), 400, "new name");
+    assertThat(readIds()).containsExactly(1);
+  }
+
+  @Test
+  void refusesAReusedNameWithTheSameSize() throws IOException {
+    DataFile original = writeFileAt(getFixedLocation(), 1, "a");
+    nameBatch(beginAppend(original), 1).commit();
+    assertResponse(sendAppend(beginAppend(original)), 200, "");
+    DataFile reused = writeFileAt(getFixedLocation(), 2, "a");
+    assertThat(reused.fileSizeInBytes()).isEqualTo(original.fileSizeInBytes());
+    Files.setLastModifiedTime(
+        Path.of(reused.location()), FileTime.from(Instant.now().plusSeconds(2)));
+
+    assertResponse(sendAppend(beginAppend(reused)), 400, "new name");
+    assertResponse(sendAppend(nameBatch(beginAppend(reused), 1)), 200, "");
+    cleanUpAtAge(ONE_HOUR);
+    assertResponse(sendAppend(nameBatch(beginAppend(reused), 2)), 400, "only files");
+    assertResponse(sendAppend(nameBatch(beginAppend(), 2)), 200, "");
+    assertThat(readIds()).containsExactly(1);
+  }
+
+  @Test
+  void refusesAFileThatDiffersFromItsManifest() {
+    String request = prepareRequest(beginAppend(writeFileAt(getFixedLocation(), 1, "a")));
+    DataFile replacement = writeFileAt(getFixedLocation(), 2, "a", "a");
+
+    assertResponse(sendRequest(request), 400, "its manifest states");
+    beginAppend(replacement).commit();
+    assertThat(readIds()).containsExactly(2, 2);
+  }
+
+  @Test
+  void acceptsARerunWithTheFileNameOfAnExpiredUpload() throws IOException {
+    var unused = writeFileAt(view.locationProvider().newDataLocation(FILE_NAME), 1, "a");
+    cleanUpAtAge(Duration.ofDays(8));
+    view = loadView(server, Map.of());
+
+    DataFile rerun = writeFileAt(view.locationProvider().newDataLocation(FILE_NAME), 1, "a");
+    assertResponse(sendEpoch(0, rerun), 200, "");
+    assertThat(readIds()).containsExactly(1);
+  }
+
+  @Test
+  void acceptsRepeatedFilesUnderAReleasedLease() {
+    DataFile file = writeFile(1, "a");
+    assertResponse(sendAppend(beginAppend(file)), 200, "");
+    String repeated = prepareRequest(beginAppend(file));
+    String extended = prepareRequest(beginAppend(file, writeFile(2, "a")));
+    String deleted = prepareRequest(beginAppend(file));
+    table.getLeases().stream()
+        .filter(lease -> lease.owner().equals(StagedObject.LEASE_OWNER))
+        .forEach(lease -> table.releaseLease(lease.id()));
+
+    assertResponse(sendRequest(repeated), 200, "");
+    assertResponse(sendRequest(extended), 400, "is not open");
+    table.runCleanup(CleanupOptions.DEFAULT.withFullSweep(true));
+    assertResponse(sendRequest(deleted), 400, "with the same files");
+    view = loadView(server, Map.of());
+    assertResponse(sendAppend(beginAppend(file)), 200, "");
+    assertThat(readIds()).containsExactly(1);
+  }
+
+  @Test
+  void deletesEveryManifestListOfATransaction() throws IOException {
+    Transaction transaction = view.newTransaction();
+    transaction.newFastAppend().appendFile(writeFile(1, "a")).commit();
+    transaction.newFastAppend().appendFile(writeFile(2, "a")).commit();
+    transaction.commitTransaction();
+    cleanUpAtAge(ONE_HOUR);
+
+    assertThat(listStagedObjects()).isEmpty();
+    assertThat(readIds()).containsExactly(1, 2);
+  }
+
+  @Test
+  void reportsOneBatchForEachAppend() {
+    nameBatch(beginAppend(writeFile(1, "a"), writeFile(2, "b")), 7).commit();
+    assertThat(getLastCommit().members())
+        .containsExactly(new HistoryEntry.Member(BatchId.of("loader", 7), "append", "", 2));
+
+    beginAppend(writeFile(3, "a"), writeFile(4, "b")).commit();
+    assertThat(getLastCommit().members())
+        .extracting(HistoryEntry.Member::appendedRowCount)
+        .containsExactly(2L);
+  }
+
+  @Test
+  void refusesAnEpochBeforeTheLastOne() {
+    String first = prepareRequest(nameEpoch(0, writeFile(0, "a")));
+    assertResponse(sendRequest(first), 200, "");
+    String replay = prepareRequest(nameEpoch(0, writeFile(0, "a")));
+    assertResponse(sendRequest(replay), 200, "");
+    assertResponse(sendEpoch(1, writeFile(1, "a")), 200, "");
+
+    assertResponse(sendEpoch(0, writeFile(9, "a")), 400, "rewound");
+    assertResponse(sendRequest(first), 200, "");
+    assertResponse(sendRequest(replay), 200, "");
+    assertResponse(sendEpoch(1, writeFile(1, "a")), 200, "");
+    assertThat(readIds()).containsExactly(0, 1);
+  }
+
+  @Test
+  void refusesTheReplayOfAnUndoneEpoch() {
+    assertResponse(sendEpoch(0, writeFile(0, "a")), 200, "");
+    long firstVersion = table.getSnapshot().getVersion();
+    assertResponse(sendEpoch(1, writeFile(1, "a")), 200, "");
+    long secondVersion = table.getSnapshot().getVersion();
+    table.restoreVersion(firstVersion);
+
+    assertResponse(sendEpoch(1, writeFile(1, "a")), 400, "restore");
+    table.restoreVersion(secondVersion);
+    assertResponse(sendEpoch(1, writeFile(1, "a")), 200, "");
+    assertThat(readIds()).containsExactly(0, 1);
+  }
+
+  @Test
+  void continuesAStreamOfTablelogsSink() {
+    commitSinkBatch("events", 0, "query");
+    commitSinkBatch("events", 1, "query");
+    commitSinkBatch("unrelated", 2, "other-query");
+
+    assertResponse(sendEpoch(0, writeFile(0, "a")), 400, "rewound");
+    assertResponse(sendEpoch(1, writeFile(1, "a")), 200, "");
+    assertResponse(sendEpoch(2, writeFile(2, "a")), 200, "");
+    assertThat(readIds()).containsExactly(2);
+  }
+
+  @Test
+  void refusesAnotherFirstEpochAfterAPromotion(@TempDir Path replica) throws IOException {
+    assertResponse(sendEpoch(0, writeFile(0, "a")), 200, "");
+    promoteReplica(replica);
+
+    assertResponse(sendEpoch(0, writeFile(0, "a"), writeFile(1, "a")), 400, "rewound");
+    assertResponse(sendEpoch(0, writeFile(0, "a")), 200, "");
+    assertThat(readIds()).containsExactly(0);
+  }
+
+  @Test
+  void acceptsARunningStreamInATableCreatedAfterAPromotion(@TempDir Path replica)
+      throws IOException {
+    promoteReplica(replica);
+    catalog.dropTable(TABLE);
+    table = catalog.createTable(TABLE, DEFINITION);
+    view = loadView(server, Map.of());
+
+    assertResponse(sendEpoch(5, writeFile(5, "a")), 200, "");
+    assertThat(readIds()).containsExactly(5);
+  }
+
+  private void promoteReplica(Path replica) throws IOException {
+    Catalog target = closeLater(Catalog.openWarehouse(replica.toString()));
+    try (Backup backup = Backup.openBackup(catalog, TABLE, target)) {
+      backup.copyChanges();
+    }
+    ReplicaPromotion.findReplica(target, TABLE).promoteWithoutFence();
+    warehouse = replica;
+    catalog = target;
+    server = startServer(configureServer());
+    view = loadView(server, Map.of());
+  }
+
+  /** Commits a micro-batch without rows, as Tablelog's Spark sink identifies it. */
+  private void commitSinkBatch(String writerId, int epoch, String queryId) {
+    try (Append append = table.beginAppend()) {
+      append.setOperation("streaming append");
+      append.commitBatch(BatchId.of(writerId, epoch).withSourceId(queryId + "/1/0a1b2c3d"));
+    }
+  }
+
+  private String getFixedLocation() {
+    return view.location() + "/" + FILE_NAME;
+  }
+
+  private HistoryEntry getLastCommit() {
+    return Iterables.getLast(table.readHistory(0, table.getSnapshot().getVersion()));
+  }
+
+  private AppendFiles nameEpoch(int epoch, DataFile... files) {
+    return beginAppend(files)
+        .set("spark.sql.streaming.queryId", "query")
+        .set("spark.sql.streaming.epochId", Integer.toString(epoch));
+  }
+
+  private HttpResponse<String> sendEpoch(int epoch, DataFile... files) {
+    return sendAppend(nameEpoch(epoch, files));
+  }
+
+  private HttpResponse<String> sendAppend(AppendFiles append) {
+    return sendRequest(prepareRequest(append));
+  }
+}
