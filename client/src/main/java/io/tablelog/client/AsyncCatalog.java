@@ -275,7 +275,7 @@ public final class AsyncCatalog {
   }
 
   public CompletableFuture<List<String>> listNamespaces() {
-    return createClient().readStateIfAllowed().thenApply(CatalogState::listNamespaces);
+    return createClient().readState().thenApply(CatalogState::listNamespaces);
   }
 
   public CompletableFuture<Boolean> createNamespace(String namespace) {
@@ -301,8 +301,14 @@ public final class AsyncCatalog {
                       TableSession session =
                           openSession(table, scheduler, createService(scheduler));
                       BatchId batch = BatchId.generateBatchId(scheduler.createUniqueId(), 0);
-                      return session.sendCommit(
-                          session.labelRequest(createRequest.apply(table), batch, operation));
+                      return Futures.recoverFailure(
+                          session.sendCommit(
+                              session.labelRequest(createRequest.apply(table), batch, operation)),
+                          TableDroppedException.class,
+                          dropped -> {
+                            // The name had no table directly after that drop.
+                            throw createNotFoundException(name);
+                          });
                     }));
   }
 

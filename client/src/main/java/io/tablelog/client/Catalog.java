@@ -1,6 +1,7 @@
 package io.tablelog.client;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.core.catalog.EntryRepair;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.cleanup.DeletedValues;
@@ -421,9 +422,20 @@ public final class Catalog implements AutoCloseable {
                   .verifyTable(
                       location ->
                           stores.getStore(location).headObject(ExternalStores.getKey(location))));
-      return Blocking.awaitResult(StoredRetention.findDamage(getEngine(name).getStore()))
-          .map(result::withProblem)
-          .orElse(result);
+      Verification withRetention =
+          Blocking.awaitResult(StoredRetention.findDamage(getEngine(name).getStore()))
+              .map(result::withProblem)
+              .orElse(result);
+      // The head of a damaged table may be unreadable.
+      return withRetention.isValid()
+          ? Blocking.awaitResult(
+                  Failures.callTranslated(
+                      () ->
+                          new EntryRepair(catalog.getCatalogLog(), engines.getPool())
+                              .findProblem(name)))
+              .map(result::withProblem)
+              .orElse(result)
+          : withRetention;
     }
   }
 }

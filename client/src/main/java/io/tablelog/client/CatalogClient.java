@@ -2,7 +2,6 @@ package io.tablelog.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.base.Throwables;
 import io.tablelog.core.catalog.CatalogLog;
 import io.tablelog.core.catalog.CatalogService;
 import io.tablelog.core.catalog.CatalogState;
@@ -20,7 +19,6 @@ import io.tablelog.core.service.Right;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.service.TableService;
-import io.tablelog.storage.StorageException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +42,43 @@ record CatalogClient(AsyncCatalog catalog, CatalogLog log, TableService service)
         () ->
             TableNames.parseDirectoryReference(name)
                 .map(directory -> createResolver().readDirectory(directory).thenApply(Optional::of))
-                .orElseGet(() -> createResolver().findDirectory(TableNames.normalizeName(name))));
+                .orElseGet(() -> findHolder(TableNames.normalizeName(name))));
+  }
+
+  private CompletableFuture<Optional<DirectoryHead>> findHolder(String name) {
+    CompletableFuture<Optional<DirectoryHead>> holder = createResolver().findDirectory(name);
+    return Futures.recoverFailure(
+        holder,
+        PermissionDeniedException.class,
+        denial ->
+            isClaimedUnderOtherName(name)
+                .thenCompose(isFree -> isFree ? completedFuture(Optional.empty()) : holder));
+  }
+
+  /**
+   * Yields whether the claimant of {@code name} has an unfinished rename, and another name. Rights
+   * belong to names, so a denial shows that to a caller who may read {@code name}.
+   */
+  private CompletableFuture<Boolean> isClaimedUnderOtherName(String name) {
+    CatalogState state = log.getKnownState();
+    Optional<DirectoryEntry> claimant =
+        state
+            .findClaimant(name)
+            .flatMap(state::findEntry)
+            .filter(entry -> entry.getPendingNamesCount() > 0);
+    if (claimant.isEmpty()) {
+      return completedFuture(false);
+    }
+    return createResolver()
+        .readDirectory(claimant.get().getDirectory())
+        .handle(
+            (head, failure) ->
+                failure != null
+                    && Futures.unwrapFailure(failure) instanceof PermissionDeniedException)
+        .thenCombine(
+            findCaller(),
+            (isDenied, caller) ->
+                isDenied && caller.filter(known -> known.hasRight(name, Right.READ)).isPresent());
   }
 
   /** Yields the head of table {@code name}, or fails with {@link TableNotFoundException}. */
@@ -236,14 +270,14 @@ record CatalogClient(AsyncCatalog catalog, CatalogLog log, TableService service)
         : Caller.ANONYMOUS;
   }
 
-  /** A role that may use only one table's directory finds that table without the catalog. */
+  /** Yields the empty state to a role without access, which must not take it for an absence. */
   CompletableFuture<CatalogState> readStateIfAllowed() {
     return catalog.readStorage(() -> CatalogLog.ignoreDenial(log.readState()));
   }
 
   private NameResolver createResolver() {
     return new NameResolver(
-        log, this::readStateIfAllowed, directory -> AsyncCatalog.readHead(service, directory));
+        log, this::readState, directory -> AsyncCatalog.readHead(service, directory));
   }
 
   private static boolean isUnreadable(RuntimeException failure) {
@@ -259,7 +293,6 @@ record CatalogClient(AsyncCatalog catalog, CatalogLog log, TableService service)
     if (!isUnreadable(failure)) {
       throw failure;
     }
-    return Throwables.getCausalChain(failure).stream()
-        .noneMatch(cause -> cause instanceof StorageException storage && storage.isAccessDenied());
+    return !CatalogLog.isDenial(failure);
   }
 }

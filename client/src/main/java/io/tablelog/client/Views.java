@@ -2,6 +2,7 @@ package io.tablelog.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tablelog.core.catalog.CatalogLog;
 import io.tablelog.core.format.ViewEntry;
 import io.tablelog.core.message.CatalogChange;
 import io.tablelog.core.message.ViewChange;
@@ -15,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 record Views(CatalogClient client, Scheduler scheduler) {
   CompletableFuture<List<String>> listViews() {
     return client
-        .readStateIfAllowed()
+        .readState()
         .thenCompose(
             state ->
                 client.filterReadable(state.listViews().stream().map(ViewEntry::getName).toList()));
@@ -35,8 +36,16 @@ record Views(CatalogClient client, Scheduler scheduler) {
                                 throw new PermissionDeniedException(
                                     "The token lacks the read right on view " + name);
                               }
-                              return entry.map(View::fromEntry);
-                            }));
+                              return entry.get();
+                            })
+                        .thenCompose(this::loadView));
+  }
+
+  private CompletableFuture<Optional<View>> loadView(ViewEntry entry) {
+    return client
+        .catalog()
+        .readStorage(() -> client.log().getViewBodies().loadView(entry))
+        .thenApply(view -> Optional.of(View.fromEntry(view)));
   }
 
   CompletableFuture<Boolean> createView(View view) {
@@ -83,9 +92,17 @@ record Views(CatalogClient client, Scheduler scheduler) {
   }
 
   private CompletableFuture<Optional<ViewEntry>> findEntry(String name) {
-    return client
-        .readStateIfAllowed()
-        .thenApply(state -> state.findView(TableNames.normalizeName(name)));
+    CompletableFuture<Optional<ViewEntry>> entry =
+        client.readState().thenApply(state -> state.findView(TableNames.normalizeName(name)));
+    // No view has a name that a directory holds.
+    return entry.exceptionallyCompose(
+        failure ->
+            CatalogLog.isDenial(failure)
+                ? client
+                    .findDirectory(name)
+                    .thenCompose(
+                        holder -> holder.isPresent() ? completedFuture(Optional.empty()) : entry)
+                : entry);
   }
 
   private static ViewChange.Builder removeEntry(ViewEntry entry) {

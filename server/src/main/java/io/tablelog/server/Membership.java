@@ -30,6 +30,7 @@ final class Membership {
   private final Set<String> members;
   private final Map<String, GrpcConnection> peers = new ConcurrentHashMap<>();
   private @Nullable CompletableFuture<Void> registration;
+  private boolean isWarehouseChecked;
 
   /** {@code configuredMembers} includes this server's {@code address}. */
   Membership(
@@ -72,9 +73,9 @@ final class Membership {
   synchronized CompletableFuture<Void> registerAddress() {
     if (registration == null || registration.isDone()) {
       CompletableFuture<?> created =
-          registration == null
-              ? log.createIfWarehouseIsNew()
-              : CompletableFuture.completedFuture(null);
+          isWarehouseChecked
+              ? CompletableFuture.completedFuture(null)
+              : log.createIfWarehouseIsNew().thenAccept(this::recordWarehouseCheck);
       registration =
           created
               .thenCompose(
@@ -91,6 +92,15 @@ final class Membership {
                   });
     }
     return registration;
+  }
+
+  private synchronized void recordWarehouseCheck(CatalogState state) {
+    isWarehouseChecked = true;
+    if (!state.hasCatalog()) {
+      LOG.warn(
+          "Clients cannot discover address={}, because the warehouse has no catalog; upgrade all servers, then run `tablelog upgrade-warehouse`",
+          address);
+    }
   }
 
   private synchronized void applyState(CatalogState state) {

@@ -2,14 +2,17 @@ package io.tablelog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.google.common.net.HostAndPort;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.CatalogBuilder;
 import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
+import io.tablelog.core.catalog.CatalogLog;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.routing.ServerRanking;
+import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.server.access.TlsFiles;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
@@ -83,6 +86,25 @@ class MembershipTest extends ServerFixture {
     waitUntil(() -> !isAppendDenied(client, name));
     assertThat(appendAndGetCommitter(client.loadTable(name))).isEqualTo(expectedCommitter);
     assertThat(directory.resolve(name)).doesNotExist();
+  }
+
+  @Test
+  void createsTheCatalogOnceStorageAcceptsTheFirstServer() {
+    AtomicBoolean isDenied = new AtomicBoolean(true);
+    CatalogLog log =
+        new CatalogLog(
+            injectFailure((method, key) -> isDenied.get(), new StorageException("Denied", false)),
+            SystemScheduler.getInstance());
+    String address = "127.0.0.1:1";
+    Membership membership =
+        new Membership(
+            log, address, List.of(address), false, member -> fail("Unexpected member " + member));
+    membership.registerAddress().join();
+
+    isDenied.set(false);
+    membership.registerAddress().join();
+
+    assertThat(log.readState().join().getServerAddresses()).containsExactly(address);
   }
 
   @Test

@@ -13,12 +13,14 @@ import io.tablelog.client.DroppedTable;
 import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableExistsException;
+import io.tablelog.client.TableNotFoundException;
 import io.tablelog.client.VersionExpiredException;
 import io.tablelog.client.View;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.state.LeaseHolders;
 import io.tablelog.server.maintenance.CleanupSchedule;
+import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import io.tablelog.testing.KnownBugs;
@@ -33,12 +35,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Names through a server, its Iceberg catalog and its access rules. */
 final class WarehouseCatalogTest extends ServerFixture {
   private static final String NAMESPACES = "/iceberg/v1/namespaces";
+  private final StorageException denial =
+      new StorageException("PUT or GET failed", "HTTP 403 AccessDenied", false, null);
 
   @Test
   void refusesAnUndropWhoseNameIsInUse() throws IOException {
@@ -311,6 +320,233 @@ final class WarehouseCatalogTest extends ServerFixture {
     assertThat(catalog.listTables()).containsExactly(TABLE);
   }
 
+  @Test
+  void omitsATableThatWasDroppedWithoutTheCatalogOnceItHasBeenRead() {
+    Catalog catalog = openDirectClient(store);
+    catalog.createTable(TABLE, DEFINITION);
+    openClientWithoutCatalog().dropTable(TABLE);
+
+    assertThatThrownBy(() -> catalog.loadTable(TABLE)).isInstanceOf(TableNotFoundException.class);
+
+    assertThat(catalog.listTables()).isEmpty();
+  }
+
+  @Test
+  void writesNothingIntoAGapOfTheCatalog() {
+    Catalog idle = openDirectClient(store);
+    idle.createNamespace("first");
+    long sequence = readCatalogSequence();
+    Catalog other = openDirectClient(store);
+    for (int index = 0; index < 20; index++) {
+      other.createNamespace("other" + index);
+    }
+    List<String> lostKeys =
+        LongStream.rangeClosed(sequence + 1, sequence + 19)
+            .mapToObj(WarehouseCatalogTest::getCatalogKey)
+            .toList();
+    store.deleteObjects(lostKeys).join();
+
+    assertThatThrownBy(() -> idle.createNamespace("last"))
+        .hasMessageContaining("is missing, although a later one exists");
+    assertThat(store.headObject(lostKeys.get(0)).join()).isEmpty();
+  }
+
+  @Test
+  void reportsADeniedReadOfTheCatalogUnlessADirectoryHoldsTheName() {
+    Catalog catalog = openDirectClient(store);
+    catalog.createNamespace("sales");
+    catalog.createTable("sales.orders", DEFINITION);
+    catalog.createView(new View("report", "duckdb", "SELECT 1", Map.of()));
+    catalog.createTable("a", DEFINITION);
+    catalog.renameTable("a", "b");
+    Catalog restricted = openClientWithoutCatalog();
+
+    assertThat(
+            List.<ThrowingCallable>of(
+                restricted::listNamespaces,
+                restricted::listViews,
+                () -> restricted.dropView("report"),
+                () -> restricted.loadTable("sales.orders"),
+                () -> restricted.loadTable("b")))
+        .allSatisfy(call -> assertThatThrownBy(call).hasMessageContaining("PUT or GET failed"));
+    assertThatThrownBy(() -> restricted.loadTable("c")).isInstanceOf(TableNotFoundException.class);
+    assertThat(restricted.findView("c")).isEmpty();
+    assertThat(restricted.createTable("c", DEFINITION).getDirectory()).isEqualTo("c");
+  }
+
+  @Test
+  void createsNoTableInANamespaceWithoutAClaim() {
+    Catalog catalog = openDirectClient(store);
+    catalog.createNamespace("sales");
+    catalog.createTable("sales.orders", DEFINITION);
+    catalog.dropTable("sales.orders");
+    Catalog reader =
+        openDirectClient(
+            injectFailure(
+                (method, key) -> method.equals("createIfAbsent") && key.startsWith("catalog.log/"),
+                denial));
+
+    assertThatThrownBy(() -> reader.createTable("sales.orders", DEFINITION))
+        .hasMessageContaining("PUT or GET failed");
+    assertThat(catalog.dropNamespace("sales")).isTrue();
+  }
+
+  @Test
+  void keepsANamespaceWhoseTableWasCreatedWithoutAClaim() {
+    Catalog catalog = openDirectClient(store);
+    catalog.createNamespace("sales");
+    catalog.createTable("sales.orders", DEFINITION);
+    catalog.dropTable("sales.orders");
+    long sequence = readCatalogSequence();
+    catalog.createTable("sales.orders", DEFINITION);
+    truncateCatalog(sequence);
+
+    assertThatThrownBy(() -> openDirectClient(store).dropNamespace("sales"))
+        .hasMessageContaining("not empty");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/status.json", "/iceberg-append/v1/namespaces/default/tables/tags"})
+  void revealsAndChangesNothingAfterARenameThatTheServerMissed(String path, @TempDir Path directory)
+      throws IOException {
+    TableServer server = startSecuredServer(directory, "'tags':'write'");
+    Catalog direct = openDirectClient(store);
+    direct.createTable(TABLE, DEFINITION);
+    var unused =
+        closeLater(configureClient(server.getAddress()).setToken("job").build()).loadTable(TABLE);
+    direct.renameTable(TABLE, "secret");
+    List<String> expectedKeys = listKeys(TABLE + "/log/");
+
+    String body =
+        sendRequest(
+                HttpClient.newHttpClient(),
+                HttpRequest.newBuilder(server.getHttpUri().resolve(path))
+                    .header("Authorization", "Bearer job"))
+            .body();
+
+    assertThat(new ObjectMapper().readTree(body).path("tables")).isEmpty();
+    assertThat(listKeys(TABLE + "/log/")).isEqualTo(expectedKeys);
+  }
+
+  @Test
+  void createsTheFormerNameOfAKilledRenameWithoutARightOnTheNewOne(@TempDir Path directory)
+      throws IOException {
+    TableServer server = startSecuredServer(directory, "'daily':'admin'");
+    Catalog direct = openDirectClient(store);
+    direct.createNamespace("old");
+    direct.createTable("daily", DEFINITION);
+    openClientWithOneCatalogWrite().renameTable("daily", "old.daily");
+    Catalog job = closeLater(configureClient(server.getAddress()).setToken("job").build());
+
+    assertThatThrownBy(() -> job.loadTable("daily")).isInstanceOf(TableNotFoundException.class);
+    assertThatThrownBy(() -> job.loadTable("old.daily"))
+        .isInstanceOf(PermissionDeniedException.class);
+    job.createTable("daily", DEFINITION);
+
+    assertThat(direct.listTables()).containsExactly("daily", "old.daily");
+  }
+
+  @Test
+  void reportsARenameUntilATableHasTheFormerName() throws IOException {
+    TableServer server = startServer(configureServer());
+    Catalog catalog = openClient(server);
+    catalog.createTable("a", DEFINITION);
+    catalog.renameTable("a", "b");
+
+    catalog.beginCreate("a", DEFINITION).close();
+    assertThat(fetchPath(server, NAMESPACES + "/default/tables/a").statusCode()).isEqualTo(410);
+
+    catalog.createTable("a", DEFINITION);
+    catalog.dropTable("a");
+    assertThat(fetchPath(server, NAMESPACES + "/default/tables/a").statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void plansNoSnapshotThatAReaderMayHaveLoadedFromTheFormerTable() throws Exception {
+    TableServer server = startServer(configureServer());
+    Catalog catalog = openClient(server);
+    Table former = catalog.createTable("a", DEFINITION);
+    for (int batchNumber = 0; batchNumber < 2; batchNumber++) {
+      appendBatch(former, "loader", batchNumber);
+    }
+    appendBatch(catalog.createTable("rebuilt", DEFINITION), "loader", 0);
+    catalog.renameTable("a", "former");
+    catalog.renameTable("rebuilt", "a");
+    appendBatch(catalog.loadTable("a"), "loader", 1);
+    String plan = NAMESPACES + "/default/tables/%s/plan";
+
+    assertThat(postJson(server, plan.formatted("a"), "{'snapshot-id':2}")).isEqualTo(406);
+    assertThat(postJson(server, plan.formatted("a"), "{}")).isEqualTo(406);
+    assertThat(postJson(server, plan.formatted("a"), "{'snapshot-id':4}")).isEqualTo(200);
+    assertThat(postJson(server, plan.formatted("former"), "{'snapshot-id':2}")).isEqualTo(200);
+    assertThat(postJson(server, plan.formatted("former"), "{}")).isEqualTo(200);
+    // Both tables had the name at version 3.
+    int status = postJson(server, plan.formatted("a"), "{'snapshot-id':3}");
+    KnownBugs.expectFailure(
+        "rest-server-plan-follows-swapped-name", () -> assertThat(status).isEqualTo(406));
+  }
+
+  @Test
+  void reportsATableAsAbsentToADropThatLosesToAnother() {
+    Catalog winner = openDirectClient(store);
+    winner.createTable(TABLE, DEFINITION);
+    AtomicBoolean isDropped = new AtomicBoolean();
+    Catalog loser =
+        openDirectClient(
+            injectFailure(
+                (method, key) -> {
+                  if (method.equals("createIfAbsent")
+                      && key.startsWith(TABLE + "/log/0")
+                      && !isDropped.getAndSet(true)) {
+                    winner.dropTable(TABLE);
+                  }
+                  return false;
+                },
+                denial));
+
+    assertThatThrownBy(() -> loser.dropTable(TABLE)).isInstanceOf(TableNotFoundException.class);
+  }
+
+  @Test
+  void boundsTheTextOfViewsInTheCheckpoint() throws IOException {
+    TableServer server = startServer(configureServer());
+    Catalog writer = openClient(server);
+    String sql = "SELECT '%s'".formatted("x".repeat(100_000));
+    for (int index = 0; index < 100; index++) {
+      writer.createView(new View("v" + index, "duckdb", sql + index, Map.of("key", "value")));
+    }
+    writer.renameView("v99", "last");
+    String icebergView =
+        """
+        {'name':'i','schema':{'type':'struct','fields':[]},'properties':{},'view-version':
+         {'version-id':1,'timestamp-ms':1,'schema-id':0,'summary':{},'default-namespace':[],
+          'representations':[{'type':'sql','dialect':'spark','sql':'SELECT %s'}]}}"""
+            .formatted("1".repeat(100_000));
+    assertThat(postJson(server, NAMESPACES + "/default/views", icebergView)).isEqualTo(200);
+
+    assertThat(store.getObject("catalog.log/checkpoint").join().orElseThrow().bytes().length)
+        .isLessThan(5 << 20);
+    assertThat(openDirectClient(store).findView("last"))
+        .contains(new View("last", "duckdb", sql + 99, Map.of("key", "value")));
+    assertThat(fetchPath(server, NAMESPACES + "/default/views").body()).contains("\"i\"");
+    assertThat(fetchPath(server, NAMESPACES + "/default/views/i").body())
+        .contains("1".repeat(100_000));
+  }
+
+  private TableServer startSecuredServer(Path directory, String rights) throws IOException {
+    Path tokens =
+        Files.writeString(directory.resolve("tokens.json"), "[" + formatGrant("job", rights) + "]");
+    return startServer(configureServer().setTokenFile(tokens).setCleanup(Optional.empty()));
+  }
+
+  private List<String> listKeys(String prefix) {
+    return store.listObjects(prefix, "").join().objects().stream().map(ObjectInfo::key).toList();
+  }
+
+  private void truncateCatalog(long lastSequence) {
+    store.deleteObjects(listKeys("catalog.log/0").stream().skip(lastSequence).toList()).join();
+  }
+
   /** Returns a client that records a request as pending, and fails to record its result. */
   private Catalog openClientWithOneCatalogWrite() {
     String claimKey = getCatalogKey(readCatalogSequence() + 1);
@@ -324,7 +560,7 @@ final class WarehouseCatalogTest extends ServerFixture {
   }
 
   private long readCatalogSequence() {
-    return store.listObjects("catalog.log/0", "").join().objects().size();
+    return listKeys("catalog.log/0").size();
   }
 
   private static String getCatalogKey(long sequence) {
@@ -336,10 +572,7 @@ final class WarehouseCatalogTest extends ServerFixture {
   }
 
   private Catalog openClientWithoutCatalog() {
-    return openDirectClient(
-        injectFailure(
-            (method, key) -> key.startsWith("catalog.log/"),
-            new StorageException("GET failed", "HTTP 403 AccessDenied", false, null)));
+    return openDirectClient(injectFailure((method, key) -> key.startsWith("catalog.log/"), denial));
   }
 
   private static String formatGrant(String token, String rights) {

@@ -28,6 +28,22 @@ class SecureServerIT extends SparkFixture {
     }
   }
 
+  @Test
+  void readsTheNewTableOfANameAfterTheFormerOneHasBecomeUnreadable() throws Exception {
+    try (SecureServer server = SecureServer.startServer(directory)) {
+      addCatalog("admin", server, Map.of());
+      addCatalog("reader", server, Map.of("token", SecureServer.READER_TOKEN));
+      runSql("CREATE TABLE admin.default.t AS SELECT 1 AS id");
+      assertThat(queryRows("SELECT id FROM reader.default.t")).containsExactly("1");
+
+      runSql(
+          "ALTER TABLE admin.default.t RENAME TO default.former",
+          "CREATE TABLE admin.default.t AS SELECT 2 AS id");
+
+      assertThat(queryRows("SELECT id FROM reader.default.t")).containsExactly("2");
+    }
+  }
+
   private void addCatalog(String name, SecureServer server, Map<String, String> overrides) {
     String prefix = "spark.sql.catalog." + name;
     spark.conf().set(prefix, TablelogCatalog.class.getName());

@@ -49,7 +49,9 @@ record CatalogChanges(
           allocateDirectory(state, requireNormalized(change.getAllocateDirectory()));
       case CREATE_NAMESPACE ->
           createNamespace(TableNames.validateNamespace(change.getCreateNamespace()));
-      case DROP_NAMESPACE -> dropNamespace(state, change.getDropNamespace());
+      case DROP_NAMESPACE ->
+          recordUnclaimedTables(state, change.getDropNamespace())
+              .thenCompose(unused -> dropNamespace(state, change.getDropNamespace()));
       case CHANGE_VIEW -> changeView(state, change.getChangeView());
       case CREATE_CATALOG, KIND_NOT_SET ->
           throw new IllegalArgumentException("The catalog change has no known kind");
@@ -103,6 +105,26 @@ record CatalogChanges(
               return request.addReceipt(records);
             })
         .thenApply(unused -> isChanged.get());
+  }
+
+  /** Release 0.2.0 could create a dropped table again without a claim. Is part of an attempt. */
+  private CompletableFuture<Void> recordUnclaimedTables(CatalogState state, String namespace) {
+    return Futures.mapConcurrently(
+            state.listEntries().stream()
+                .filter(entry -> !TableNames.isValid(entry.getDirectory()))
+                .filter(entry -> TableNames.getNamespace(entry.getName()).equals(namespace))
+                .filter(NameResolver::allowsUnrecordedCreate)
+                .toList(),
+            NameResolver.LIST_CONCURRENCY,
+            entry ->
+                claims
+                    .readHead(entry.getDirectory())
+                    .thenCompose(
+                        table ->
+                            table.head().getExists()
+                                ? claims.refreshDirectory(table.directory())
+                                : completedFuture(state)))
+        .thenAccept(unused -> {});
   }
 
   private CompletableFuture<Boolean> dropNamespace(CatalogState state, String namespace) {
@@ -169,13 +191,23 @@ record CatalogChanges(
     if (takesName && change.hasPrevious()) {
       renameRule.checkRename(previous.getName(), next.getName());
     }
-    Function<CatalogState, List<CatalogRecord>> decideRecords =
-        current -> request.addReceipt(listViewRecords(current, change));
-    CompletableFuture<CatalogState> changed =
-        takesName
-            ? claims.claimName(request, state, next.getName(), Optional.empty(), decideRecords)
-            : request.updateState(decideRecords);
-    return changed.thenApply(unused -> true);
+    CompletableFuture<ViewChange> stored =
+        change.hasNext()
+            ? log.getViewBodies()
+                .storeView(state, next)
+                .thenApply(entry -> change.toBuilder().setNext(entry).build())
+            : completedFuture(change);
+    return stored
+        .thenCompose(
+            storedChange -> {
+              Function<CatalogState, List<CatalogRecord>> decideRecords =
+                  current -> request.addReceipt(listViewRecords(current, storedChange));
+              return takesName
+                  ? claims.claimName(
+                      request, state, next.getName(), Optional.empty(), decideRecords)
+                  : request.updateState(decideRecords);
+            })
+        .thenApply(unused -> true);
   }
 
   private static List<CatalogRecord> listViewRecords(CatalogState state, ViewChange change) {

@@ -2,6 +2,7 @@ package io.tablelog.core.catalog;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Throwables;
 import io.tablelog.core.format.CatalogObject;
 import io.tablelog.core.format.CatalogRecord;
 import io.tablelog.core.format.DirectoryEntry;
@@ -49,7 +50,7 @@ public final class CatalogLog {
     this.warehouse = warehouse;
     this.store = new PrefixedObjectStore(warehouse, TableNames.CATALOG_DIRECTORY);
     this.scheduler = scheduler;
-    this.reader = new CatalogReader(store);
+    this.reader = new CatalogReader(store, scheduler);
   }
 
   /** Returns the last state that this process has read or written. Does no I/O. */
@@ -106,6 +107,7 @@ public final class CatalogLog {
 
   /**
    * Yields the empty state instead of a failure if the storage role lacks access to the catalog.
+   * That state is no evidence that a name is unused.
    */
   public static CompletableFuture<CatalogState> ignoreDenial(
       CompletableFuture<CatalogState> state) {
@@ -116,6 +118,16 @@ public final class CatalogLog {
             failure.isAccessDenied()
                 ? completedFuture(CatalogState.EMPTY)
                 : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Returns whether storage has denied the request that caused {@code failure}. */
+  public static boolean isDenial(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(cause -> cause instanceof StorageException storage && storage.isAccessDenied());
+  }
+
+  public ViewBodies getViewBodies() {
+    return new ViewBodies(store);
   }
 
   ObjectStore getWarehouse() {
@@ -238,10 +250,8 @@ public final class CatalogLog {
                 .build());
     return probe
         .verifyStore(store)
-        .thenCompose(unused -> store.createIfAbsent(key, bytes))
-        .thenCompose(
-            result ->
-                result == CreateResult.CREATED ? completedFuture(true) : hasContent(key, bytes))
+        .thenCompose(unused -> reader.isLastListed(next))
+        .thenCompose(isLast -> isLast ? createOwnObject(key, bytes) : completedFuture(false))
         .thenCompose(
             isCreated -> {
               if (!isCreated) {
@@ -251,6 +261,14 @@ public final class CatalogLog {
               reader.recordState(next);
               return writeCheckpointIfDue(next).handle((unused, failure) -> true);
             });
+  }
+
+  private CompletableFuture<Boolean> createOwnObject(String key, byte[] bytes) {
+    return store
+        .createIfAbsent(key, bytes)
+        .thenCompose(
+            result ->
+                result == CreateResult.CREATED ? completedFuture(true) : hasContent(key, bytes));
   }
 
   /** The existing object may be an earlier copy of the same create. */

@@ -3,10 +3,13 @@ package io.tablelog.core.catalog;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Strings;
+import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.storage.ObjectStore;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -19,11 +22,21 @@ final class CatalogReader {
   /** The number of log objects between checkpoints, all of which a reader requests at once. */
   static final int CHECKPOINT_INTERVAL = 16;
 
-  private final ObjectStore store;
-  private volatile CatalogState known = CatalogState.EMPTY;
+  private static final String KEY_PREFIX = "0";
+  private static final String GAP_DESCRIPTION =
+      "is missing, although a later one exists; restore it from a backup";
 
-  CatalogReader(ObjectStore store) {
+  /** After this long without a read, the probe for later objects is as wide as in a load. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+
+  private final ObjectStore store;
+  private final Scheduler scheduler;
+  private volatile CatalogState known = CatalogState.EMPTY;
+  private volatile long lastReadNanos;
+
+  CatalogReader(ObjectStore store, Scheduler scheduler) {
     this.store = store;
+    this.scheduler = scheduler;
   }
 
   static String getKey(long sequence) {
@@ -44,11 +57,44 @@ final class CatalogReader {
 
   CompletableFuture<CatalogState> readHead() {
     CatalogState start = known;
+    long startNanos = scheduler.getNanoTime();
+    boolean wasIdle = startNanos - lastReadNanos > IDLE_TIMEOUT.toNanos();
     return (start.hasCatalog()
-            ? advanceState(start, 1)
+            ? advanceState(start, wasIdle ? CHECKPOINT_INTERVAL : 1)
             : completedFuture(Optional.<CatalogState>empty()))
         .thenCompose(head -> head.isPresent() ? completedFuture(head.get()) : loadHead(start))
-        .thenApply(this::recordState);
+        .thenApply(
+            head -> {
+              lastReadNanos = startNanos;
+              return recordState(head);
+            });
+  }
+
+  /**
+   * Yields whether no object follows {@code head}, after which a write is not in a gap. Fails if a
+   * later object exists, but the next one does not.
+   */
+  CompletableFuture<Boolean> isLastListed(CatalogState head) {
+    long sequence = head.getSequence();
+    return store
+        .listObjects(KEY_PREFIX, getKey(sequence))
+        .thenCompose(
+            page ->
+                page.objects().stream().noneMatch(object -> isLogKey(object.key()))
+                    ? completedFuture(true)
+                    : readFile(getKey(sequence + 1))
+                        .thenApply(
+                            next -> {
+                              if (next.isEmpty()) {
+                                throw createDamageException(sequence + 1, GAP_DESCRIPTION);
+                              }
+                              return false;
+                            }));
+  }
+
+  private static boolean isLogKey(String key) {
+    Long sequence = Longs.tryParse(key);
+    return sequence != null && key.equals(getKey(sequence));
   }
 
   /** Starts again, because {@code discarded} is empty or belongs to a log that was deleted. */
@@ -112,8 +158,7 @@ final class CatalogReader {
     CatalogState state = files.get(0).isPresent() ? start.copyState() : start;
     files.stream().takeWhile(Optional::isPresent).forEach(file -> applyFile(state, file.get()));
     if (state.getSequence() < existingSequence) {
-      throw createDamageException(
-          state.getSequence() + 1, "is missing, although a later one exists");
+      throw createDamageException(state.getSequence() + 1, GAP_DESCRIPTION);
     }
     long lastSequence =
         files.stream()

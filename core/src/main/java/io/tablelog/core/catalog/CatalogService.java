@@ -11,6 +11,7 @@ import io.tablelog.core.message.Accepted;
 import io.tablelog.core.message.CatalogChange;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.RequestContext;
@@ -92,10 +93,44 @@ public final class CatalogService implements TableService {
           .thenCompose(unused -> engines.sendRequest(request, context));
     }
     CompletableFuture<R> response = engines.sendRequest(request, context);
+    if (request.message() instanceof ReadRequest read && isLookup(read)) {
+      return recordDropAfter(response, request.getTable());
+    }
     return request.message() instanceof CommitRequest commit && commit.getRecord().hasRetain()
         ? response.thenCompose(
             answer -> refreshIfDropped(request.getTable()).handle((unused, failure) -> answer))
         : response;
+  }
+
+  /** Returns whether {@code read} is the description of a head, by which a name is resolved. */
+  private static boolean isLookup(ReadRequest read) {
+    return !read.hasPredicate()
+        && read.equals(ReadRequest.newBuilder().setTable(read.getTable()).build());
+  }
+
+  /** Records a drop that was committed without the catalog, once {@code read} has found it. */
+  private <R> CompletableFuture<R> recordDropAfter(CompletableFuture<R> read, String directory) {
+    return read.thenCompose(
+        answer ->
+            answer instanceof ReadResponse head
+                    && !head.getExists()
+                    && head.getVersion() > 0
+                    && TableNames.isValid(directory)
+                ? log.readState()
+                    .thenCompose(
+                        state ->
+                            isListed(state, directory)
+                                ? claims.refreshDirectory(directory)
+                                : completedFuture(state))
+                    .handle((unused, failure) -> answer)
+                : read);
+  }
+
+  private static boolean isListed(CatalogState state, String directory) {
+    return state
+        .findEntry(directory)
+        .filter(entry -> entry.getExists() && entry.getPendingNamesCount() == 0)
+        .isPresent();
   }
 
   /** Removes the entry of a table that has expired, so that the catalog does not grow with age. */
@@ -169,9 +204,11 @@ public final class CatalogService implements TableService {
                         first,
                         state -> recordRequest(copies, state, request).thenApply(unused -> true)))
             .thenApply(unused -> log.getKnownState());
-    // Until its first rename or release, a directory needs no claim to use its initial name.
+    // Until its first rename or release, the directory NAME needs no claim to use that name.
     boolean needsCatalog =
-        request.getRenameCount() > 0 || request.getRecord().getEntry().hasNaming();
+        request.getRenameCount() > 0
+            || request.getRecord().getEntry().hasNaming()
+            || !TableNames.isValid(request.getTable());
     return (needsCatalog ? prepared : CatalogLog.ignoreDenial(prepared))
         .thenCompose(
             state ->

@@ -13,6 +13,7 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.service.TableService;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -164,7 +165,7 @@ record NameClaims(CatalogLog log, TableService engines) {
     return engines.submitCommit(request.build());
   }
 
-  private CompletableFuture<CatalogState> recordHead(CatalogState state, DirectoryHead head) {
+  CompletableFuture<CatalogState> recordHead(CatalogState state, DirectoryHead head) {
     return log.updateState(
         current -> {
           boolean hasEntry = current.findEntry(head.directory()).isPresent();
@@ -173,9 +174,16 @@ record NameClaims(CatalogLog log, TableService engines) {
               || (!hasEntry && (head.isRetired() || head.head().getLogSequence() == 0))) {
             return List.of();
           }
-          return head.isRetired()
-              ? List.of(CatalogRecord.newBuilder().setRemoveDirectory(head.directory()).build())
-              : NameSuccession.listChanges(current, entry);
+          if (head.isRetired()) {
+            return List.of(CatalogRecord.newBuilder().setRemoveDirectory(head.directory()).build());
+          }
+          List<CatalogRecord> records = new ArrayList<>(NameSuccession.listChanges(current, entry));
+          // A table that was copied into the warehouse may lack its namespace.
+          String namespace = TableNames.getNamespace(entry.getName());
+          if (entry.getExists() && !current.hasNamespace(namespace)) {
+            records.add(CatalogRecord.newBuilder().setAddNamespace(namespace).build());
+          }
+          return records;
         });
   }
 

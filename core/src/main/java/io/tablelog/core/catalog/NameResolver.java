@@ -28,7 +28,7 @@ public record NameResolver(
     CatalogLog log,
     Supplier<CompletableFuture<CatalogState>> readState,
     Function<String, CompletableFuture<ReadResponse>> readHead) {
-  private static final int LIST_CONCURRENCY = 32;
+  static final int LIST_CONCURRENCY = 32;
 
   public CompletableFuture<DirectoryHead> readDirectory(String directory) {
     return readHead.apply(directory).thenApply(head -> new DirectoryHead(directory, head));
@@ -37,7 +37,8 @@ public record NameResolver(
   /**
    * Yields the directory that holds the normalized {@code name}, whose table need not exist. A
    * table's log confirms its own name, so the catalog is read only if the last known directory
-   * lacks the table.
+   * lacks the table. A storage role without access to the catalog gets an answer only from a
+   * directory that holds the name.
    */
   public CompletableFuture<Optional<DirectoryHead>> findDirectory(String name) {
     Optional<String> knownClaimant = log.getKnownState().findClaimant(name);
@@ -63,7 +64,10 @@ public record NameResolver(
                         .exceptionallyCompose(
                             failure ->
                                 known.thenCompose(
-                                    unused -> CompletableFuture.failedFuture(failure))));
+                                    holder ->
+                                        holder.isPresent() && CatalogLog.isDenial(failure)
+                                            ? known
+                                            : CompletableFuture.failedFuture(failure))));
   }
 
   /** Returns the sorted names of the existing tables of {@code entries}. */
@@ -108,7 +112,7 @@ public record NameResolver(
   }
 
   /** Returns whether a process without access to the catalog can create a table here. */
-  private static boolean allowsUnrecordedCreate(DirectoryEntry entry) {
+  static boolean allowsUnrecordedCreate(DirectoryEntry entry) {
     return !entry.getExists()
         && !entry.getIsReleased()
         && entry.getName().equals(TableNames.getInitialName(entry.getDirectory()));

@@ -2,7 +2,9 @@ package io.tablelog.server.iceberg;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tablelog.core.engine.TableAccess.Authorization;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.Right;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.iceberg.TableReference;
@@ -25,9 +27,8 @@ record IcebergAppends(IcebergAppender appender, RequestGate gate, String warehou
     TableReference reference = IcebergEndpoint.getReference(request);
     checkArgument(
         reference.selector().isEmpty(), "This catalog is write-only, and has no versions");
-    gate.checkAdmission(request.caller(), reference.table(), Right.WRITE);
-    return appender
-        .loadTable(reference.table(), request.caller().principal())
+    return gate.authorizeAtHead(request.caller(), reference.table(), Right.WRITE)
+        .thenCompose(unused -> appender.loadTable(reference.table(), request.caller().principal()))
         .thenApply(IcebergEndpoint::wrapJson);
   }
 
@@ -43,13 +44,31 @@ record IcebergAppends(IcebergAppender appender, RequestGate gate, String warehou
       return loadByName.handleRequest(request);
     }
     String directory = append.getTableDirectory(warehouseLocation);
-    return gate.authorizeCaller(request.caller(), directory, Right.WRITE)
+    return gate.authorizeAtHead(request.caller(), directory, Right.WRITE)
         .thenCompose(
             authorization ->
-                appender
-                    .commitAppend(directory, authorization, append)
+                commitUnderCurrentName(request.caller(), directory, authorization, append)
                     .thenApply(IcebergEndpoint::wrapJson)
                     .exceptionallyCompose(IcebergAppends::reportUnknownOutcome));
+  }
+
+  /** The log denies an attempt that a rename overtakes. A repeated request lands at most once. */
+  private CompletableFuture<byte[]> commitUnderCurrentName(
+      Caller caller, String directory, Authorization authorization, AppendRequest append) {
+    CompletableFuture<byte[]> attempt = appender.commitAppend(directory, authorization, append);
+    return attempt.exceptionallyCompose(
+        failure ->
+            Futures.unwrapFailure(failure) instanceof IllegalArgumentException
+                ? attempt
+                : gate.isOutdated(authorization, directory)
+                    .thenCompose(
+                        isRenamed ->
+                            isRenamed
+                                ? gate.authorizeCaller(caller, directory, Right.WRITE)
+                                    .thenCompose(
+                                        next ->
+                                            commitUnderCurrentName(caller, directory, next, append))
+                                : attempt));
   }
 
   static CompletableFuture<HttpResponse> refuseRead(HttpRequest request) {

@@ -8,7 +8,9 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.ImmutableTable;
 import com.google.common.collect.Table;
 import com.google.common.primitives.Longs;
+import io.tablelog.core.catalog.NameSuccession;
 import io.tablelog.core.engine.EnginePool;
+import io.tablelog.core.engine.TableAccess;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.Right;
@@ -18,6 +20,7 @@ import io.tablelog.iceberg.IcebergCatalog;
 import io.tablelog.iceberg.TableReference;
 import io.tablelog.iceberg.export.ReaderRules;
 import io.tablelog.iceberg.metadata.CatalogNames;
+import io.tablelog.iceberg.plan.PlannedTable;
 import io.tablelog.iceberg.plan.ScanPlanner;
 import io.tablelog.iceberg.plan.UnsupportedPlanException;
 import io.tablelog.iceberg.write.IcebergAppender;
@@ -355,23 +358,32 @@ public final class IcebergEndpoint {
 
   private CompletableFuture<HttpResponse> planScan(HttpRequest request) {
     return planner
-        .planScan(pool.getEngine(getTable(request)), request.body(), request.context())
+        .planScan(getPlannedTable(request), request.body(), request.context())
         .thenApply(IcebergEndpoint::wrapJson);
   }
 
   private CompletableFuture<HttpResponse> fetchTasks(HttpRequest request) {
     return planner
-        .fetchTasks(pool.getEngine(getTable(request)), request.body(), request.context())
+        .fetchTasks(getPlannedTable(request), request.body(), request.context())
         .thenApply(IcebergEndpoint::wrapJson);
+  }
+
+  private PlannedTable getPlannedTable(HttpRequest request) {
+    String directory = getTable(request);
+    String name = new TableAccess(pool).getKnownName(directory);
+    return new PlannedTable(
+        pool.getEngine(directory),
+        name,
+        NameSuccession.findPredecessorVersion(
+            pool.getCatalogLog().getKnownState(), directory, name));
   }
 
   private CompletableFuture<HttpResponse> exportTable(HttpRequest request) {
     String table = getTable(request);
-    gate.checkAdmission(request.caller(), table, Right.ADMIN);
     checkArgument(
         getReference(request).selector().isEmpty(), "A standalone export is always of the head");
-    return catalog
-        .exportTable(table, icebergFormat, acceptsAllFiles(request))
+    return gate.authorizeAtHead(request.caller(), table, Right.ADMIN)
+        .thenCompose(unused -> catalog.exportTable(table, icebergFormat, acceptsAllFiles(request)))
         .thenApply(response -> wrapJson(response.json()));
   }
 

@@ -9,6 +9,7 @@ import io.tablelog.core.catalog.DirectoryHead;
 import io.tablelog.core.catalog.NameResolver;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.format.ViewEntry;
 import io.tablelog.core.message.Accepted;
 import io.tablelog.core.message.CatalogChange;
 import io.tablelog.core.message.CommitRequest;
@@ -58,6 +59,10 @@ record IcebergNames(EnginePool pool, RequestGate gate, Scheduler scheduler) {
 
   CompletableFuture<CatalogState> readState() {
     return translateFailure(pool.getCatalogLog().readState());
+  }
+
+  CompletableFuture<ViewEntry> loadView(ViewEntry entry) {
+    return translateFailure(pool.getCatalogLog().getViewBodies().loadView(entry));
   }
 
   CompletableFuture<Void> requireNamespace(String namespace) {
@@ -253,7 +258,8 @@ record IcebergNames(EnginePool pool, RequestGate gate, Scheduler scheduler) {
               if (found.isPresent() && found.get().hasTable(name)) {
                 return completedFuture(found.get());
               }
-              return (reportsRename && found.isEmpty()
+              return (reportsRename
+                          && found.filter(holder -> holder.head().getVersion() > 0).isEmpty()
                       ? isFormerName(name)
                       : completedFuture(false))
                   .thenApply(
@@ -271,16 +277,19 @@ record IcebergNames(EnginePool pool, RequestGate gate, Scheduler scheduler) {
   /** The catalog still has the former name if the rename's process died after its commit. */
   private CompletableFuture<Boolean> isFormerName(String name) {
     CatalogState state = pool.getCatalogLog().getKnownState();
+    if (state.findRenamedTable(name).isPresent()) {
+      return completedFuture(true);
+    }
     return state
         .findClaimant(name)
         .flatMap(state::findEntry)
-        .filter(entry -> entry.getName().equals(name))
+        .filter(entry -> entry.getName().equals(name) && entry.getExists())
         .map(
             entry ->
                 createResolver()
                     .readDirectory(entry.getDirectory())
                     .thenApply(table -> table.head().getExists()))
-        .orElseGet(() -> completedFuture(state.findRenamedTable(name).isPresent()));
+        .orElseGet(() -> completedFuture(false));
   }
 
   private NameResolver createResolver() {

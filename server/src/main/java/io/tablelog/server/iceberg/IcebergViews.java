@@ -138,7 +138,8 @@ record IcebergViews(IcebergNames names) {
                     .orElseThrow(
                         () ->
                             new NoSuchViewException(
-                                "View does not exist: %s.%s", namespace, simpleName)));
+                                "View does not exist: %s.%s", namespace, simpleName)))
+        .thenCompose(names::loadView);
   }
 
   private ViewEntry createEntry(String name, ViewMetadata metadata) {

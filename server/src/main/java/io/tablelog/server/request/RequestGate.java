@@ -109,6 +109,27 @@ public final class RequestGate {
         .whenComplete((authorization, failure) -> recordDenial(caller, directory, failure));
   }
 
+  /**
+   * Like {@link #authorizeCaller}, but confirms the name in the head. It is for work whose effects
+   * precede the log's own check of the name.
+   */
+  public CompletableFuture<Authorization> authorizeAtHead(
+      Caller caller, String directory, Right right) {
+    return authorizeCaller(caller, directory, right)
+        .thenCompose(
+            authorization ->
+                isOutdated(authorization, directory)
+                    .exceptionally(
+                        failure -> {
+                          throw ServiceException.translateFailure(Futures.unwrapFailure(failure));
+                        })
+                    .thenCompose(
+                        isRenamed ->
+                            isRenamed
+                                ? authorizeAtHead(caller, directory, right)
+                                : CompletableFuture.completedFuture(authorization)));
+  }
+
   /** See {@link TableAccess#isOutdated}. */
   public CompletableFuture<Boolean> isOutdated(Authorization authorization, String directory) {
     return access.isOutdated(authorization, directory);

@@ -207,7 +207,11 @@ public final class StatusEndpoint implements HttpEndpoint {
                     memberStatuses.join(),
                     readsStorage.join(),
                     writesStorage.join(),
-                    tables.join().stream().flatMap(Optional::stream).toList(),
+                    // The confirmation of a head may have found a rename.
+                    tables.join().stream()
+                        .flatMap(Optional::stream)
+                        .filter(table -> isVisible.test(table.name()))
+                        .toList(),
                     metrics.getRefusals().listRefusals().stream()
                         .filter(refusal -> isVisible.test(refusal.table()))
                         .toList()));

@@ -24,6 +24,10 @@ import io.tablelog.maintenance.WorkerSettings;
 import io.tablelog.server.TableServer;
 import io.tablelog.server.request.ServerLimits;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -312,6 +316,43 @@ class IcebergAppendTest extends IcebergAppendFixture {
     HistoryEntry entry = Iterables.getLast(table.readHistory(0, table.getSnapshot().getVersion()));
     assertThat(entry.members()).extracting(HistoryEntry.Member::principal).containsOnly("ann");
     assertThat(readIds()).containsExactly(1);
+  }
+
+  @Test
+  void appliesTheRightsOfANameThatTheServerHasNotSeen(@TempDir Path directory) throws IOException {
+    String grants =
+        """
+        [{"principal": "job", "token_sha256": "%s", "rights": {"%s": "write", "renamed": "write"}}]"""
+            .formatted(LeaseHolders.hashToken("job"), TABLE);
+    TableServer secured =
+        startServer(
+            configureServer().setTokenFile(Files.writeString(directory.resolve("t.json"), grants)));
+    view = loadView(secured, Map.of("token", "job"));
+    AppendFiles allowed = beginAppend(writeFile(1, "a"));
+    AppendFiles denied = beginAppend(writeFile(2, "a"));
+    String allowedRequest = prepareRequest(allowed);
+    String deniedRequest = prepareRequest(denied);
+
+    catalog.renameTable(TABLE, "renamed");
+    assertThat(sendAsJob(secured, allowedRequest)).isEqualTo(200);
+    catalog.renameTable("renamed", "secret");
+    assertThat(sendAsJob(secured, deniedRequest)).isEqualTo(403);
+
+    table = catalog.loadTable("secret");
+    assertThat(readIds()).containsExactly(1);
+  }
+
+  private static int sendAsJob(TableServer target, String body) {
+    URI uri = target.getHttpUri().resolve("/iceberg-append/v1/namespaces/default/tables/" + TABLE);
+    return HttpClient.newHttpClient()
+        .sendAsync(
+            HttpRequest.newBuilder(uri)
+                .header("Authorization", "Bearer job")
+                .POST(HttpRequest.BodyPublishers.ofString(body))
+                .build(),
+            HttpResponse.BodyHandlers.discarding())
+        .join()
+        .statusCode();
   }
 
   @Test

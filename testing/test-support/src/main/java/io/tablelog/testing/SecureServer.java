@@ -12,6 +12,9 @@ public record SecureServer(Process process, String address, Path certificate)
   /** Gives the principal "connector" all rights. */
   public static final String TOKEN = "connector-token";
 
+  /** May only read the table {@code t}. */
+  public static final String READER_TOKEN = TOKEN + "-reader";
+
   /** Serves {@code directory/warehouse}. The launcher may have to build the server first. */
   public static SecureServer startServer(Path directory) throws IOException {
     Path log = directory.resolve("server.log");

@@ -1,6 +1,7 @@
 package io.tablelog.spark.session;
 
 import io.tablelog.client.Catalog;
+import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableDroppedException;
@@ -141,8 +142,8 @@ public final class Warehouse {
           return new TableVersion(table, snapshot, storage, false);
         }
         tables.remove(name, table);
-      } catch (TableNotFoundException | TableDroppedException e) {
-        // A handle belongs to one incarnation, and the name may have a newer one.
+      } catch (TableNotFoundException | TableDroppedException | PermissionDeniedException e) {
+        // The name may have a newer incarnation, and the handle's table a name with other rights.
         tables.remove(name, table);
       }
     }

@@ -54,24 +54,27 @@ public final class ScanPlanner {
 
   /** Answers a PlanTableScanRequest. */
   public CompletableFuture<byte[]> planScan(
-      TableEngine engine, byte[] request, RequestContext context) {
-    ScanRequest scan = ScanRequest.parsePlanRequest(request);
+      PlannedTable table, byte[] request, RequestContext context) {
+    ScanRequest scan = ScanRequest.parsePlanRequest(request).withTaskLabel(table.getTaskLabel());
     return scan.hasSnapshotId()
-        ? planPage(engine, scan, true, context)
-        : engine
+        ? planPage(table, scan, true, context)
+        : table
+            .engine()
             .confirmHead()
             .thenCompose(
                 head -> {
-                  checkUnambiguousHead(engine.getName(), head.getHeader());
-                  return planPage(engine, scan.withSnapshotId(head.getVersion()), true, context);
+                  checkUnambiguousHead(table, head.getHeader());
+                  return planPage(table, scan.withSnapshotId(head.getVersion()), true, context);
                 });
   }
 
   /** A request without a snapshot does not say which table and columns its client has loaded. */
-  private static void checkUnambiguousHead(String name, TableHeader head) {
-    CatalogNames.requireTable(name, MigrationSources.isReadable(head));
+  private static void checkUnambiguousHead(PlannedTable table, TableHeader head) {
+    String name = table.name();
+    CatalogNames.requireTable(table.engine().getName(), MigrationSources.isReadable(head));
     Schema schema = TableDefinitionCodec.decodeDefinition(head.getDefinition()).getSchema();
     if (head.getIncarnation() > 1
+        || table.hasPredecessor()
         || head.getDefinition().getRetiredNamesList().stream()
             .anyMatch(retired -> !retired.getIsPhysical() && isReused(retired, schema))) {
       throw new UnsupportedPlanException(
@@ -91,12 +94,15 @@ public final class ScanPlanner {
 
   /** Answers a FetchScanTasksRequest. */
   public CompletableFuture<byte[]> fetchTasks(
-      TableEngine engine, byte[] request, RequestContext context) {
-    return planPage(engine, ScanRequest.parseTasksRequest(request), false, context);
+      PlannedTable table, byte[] request, RequestContext context) {
+    ScanRequest scan = ScanRequest.parseTasksRequest(request);
+    table.checkTaskLabel(scan.getTaskLabel());
+    return planPage(table, scan, false, context);
   }
 
   private CompletableFuture<byte[]> planPage(
-      TableEngine engine, ScanRequest scan, boolean isFirstPage, RequestContext context) {
+      PlannedTable table, ScanRequest scan, boolean isFirstPage, RequestContext context) {
+    TableEngine engine = table.engine();
     // A plan depends on the current head only if its names refer to the current schema.
     ReadRequest.Builder headRequest = ReadRequest.newBuilder();
     if (scan.usesSnapshotSchema()) {
@@ -111,7 +117,11 @@ public final class ScanPlanner {
                     .thenApplyAsync(
                         head -> bindScan(engine, scan, isFirstPage, version, head),
                         smallPlanExecutor))
-        .thenCompose(bound -> readPage(bound, context));
+        .thenCompose(
+            bound ->
+                table
+                    .checkSnapshot(scan.getSnapshotId(), context)
+                    .thenCompose(unused -> readPage(bound, context)));
   }
 
   private CompletableFuture<byte[]> readPage(BoundScan scan, RequestContext context) {

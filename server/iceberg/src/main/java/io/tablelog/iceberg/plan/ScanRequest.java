@@ -20,6 +20,7 @@ import org.apache.iceberg.util.JsonUtil;
  */
 record ScanRequest(ObjectNode json) {
   private static final String RESUME_TOKEN = "resume-token";
+  private static final String TASK_LABEL = "table-directory";
   private static final String USE_SNAPSHOT_SCHEMA = "use-snapshot-schema";
 
   /** A plan has all matching files, which satisfies any "min-rows-requested". */
@@ -32,6 +33,7 @@ record ScanRequest(ObjectNode json) {
           USE_SNAPSHOT_SCHEMA,
           "stats-fields",
           "min-rows-requested",
+          TASK_LABEL,
           RESUME_TOKEN);
 
   private static final Set<String> INCREMENTAL_FIELDS =
@@ -72,6 +74,15 @@ record ScanRequest(ObjectNode json) {
 
   ScanRequest withSnapshotId(long snapshotId) {
     return new ScanRequest(json.deepCopy().put("snapshot-id", snapshotId));
+  }
+
+  /** An empty {@code label} adds no field, which a server of an earlier release would refuse. */
+  ScanRequest withTaskLabel(String label) {
+    return label.isEmpty() ? this : new ScanRequest(json.deepCopy().put(TASK_LABEL, label));
+  }
+
+  String getTaskLabel() {
+    return json.path(TASK_LABEL).asText("");
   }
 
   long getSnapshotId() {
