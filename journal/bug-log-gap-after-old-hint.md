@@ -8,7 +8,7 @@ without a limit was built and run, and [failed the commits of undamaged tables](
 - **Cause.** A valid hint ruled out a listing.
 - **Fix.** Every process lists the keys after the head when it opens a table, while the state loads. It waits at most 2 s, outside the limiter of loads. A later result still makes the next read or commit move past the gap, or fail.
 - **Cost.** One LIST for each opening, and up to 2 s if listings are slow.
-- **Test.** `OldHintTest` and `LogGapTest.commitsNothingIntoAGapThatOnlyAListingShows`. `LogGapTest.findsTheHeadBeyondALongGapWhileListingsFail` is an expected failure.
+- **Test.** `OldHintTest` and `LogGapTest.commitsNothingIntoAGapThatOnlyAListingShows`. [Distant probes and the packs](bug-admitted-log-gap-taken-for-end.md) replace a slow listing, and leave one expected failure.
 - **Undone attempt:** Commit 45446815 confirmed no head until a listing had succeeded. With listings of 12 s it read all 80 files, where the former build read 17. It caused [log-listing-of-21s-fails-opening](bug-log-listing-of-21s-fails-opening.md), which needs no lost object.
 - **Failed attempt:** That commit was built again with a socket timeout of 120 s for every listing, so that only the call's deadline ends one. The table shows `tablelog describe` of an undamaged table, with its timeout of 30 s.
   The format promises that no read or commit fails because a listing does, so the attempt was not kept.

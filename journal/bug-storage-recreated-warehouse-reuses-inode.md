@@ -8,7 +8,7 @@
 
 **Fix.** Before a process creates a log object in a directory, it reads the predecessor and compares its checksum. A directory handle would keep the inode number reserved, but would prevent unmounting.
 
-**Limit.** The process fails that table's requests until it is restarted. S3 has no such check, because it would add a round trip to every commit.
+**Limit.** The process fails that table's requests until it is restarted. S3 has [such a check after an idle second](bug-admitted-replaced-s3-log-loses-commit.md).
 
 **Cost.** One file read for each log object in a local warehouse.
 

@@ -15,6 +15,7 @@ import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.cleanup.StepLimits;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.DirectoryEntry;
 import io.tablelog.core.format.DropTable;
 import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.lease.LeaseManager;
@@ -372,6 +373,32 @@ public final class AsyncCatalog {
         .thenCompose(unused -> engine.writeCheckpoint());
   }
 
+  /**
+   * Fails unless this client has the admin right on the table in {@code directory}. The catalog
+   * supplies the name of a table that cannot be opened.
+   */
+  public CompletableFuture<Void> requireAdminRight(String directory) {
+    CatalogClient client = createClient();
+    return Futures.recoverFailure(
+        Failures.callTranslated(
+            () ->
+                readHead(createService(scheduler), directory)
+                    .thenAccept(head -> requireAdminRight(directory, head))),
+        TablelogException.class,
+        failure ->
+            failure instanceof PermissionDeniedException
+                ? CompletableFuture.failedFuture(failure)
+                : client
+                    .readStateIfAllowed()
+                    .thenCompose(
+                        state ->
+                            client.requireAdminRight(
+                                state
+                                    .findEntry(directory)
+                                    .map(DirectoryEntry::getName)
+                                    .orElseGet(() -> TableNames.getInitialName(directory)))));
+  }
+
   /** Guards the work that changes the store without a request that a server could deny. */
   private static void requireAdminRight(String directory, ReadResponse head) {
     CatalogClient.getCaller(head)
@@ -506,6 +533,10 @@ public final class AsyncCatalog {
             .orElse("");
     return new TableNotFoundException(
         "Table %s does not exist in %s%s".formatted(name, warehouse.getLocation(""), suffix));
+  }
+
+  Duration getRequestTimeout() {
+    return settings.requestTimeout();
   }
 
   Duration getLeaseTimeout() {

@@ -1,23 +1,27 @@
 package io.tablelog.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 import static io.tablelog.client.Blocking.awaitResult;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.core.catalog.DirectoryHead;
 import io.tablelog.core.cleanup.ReplicaSweep;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.ErasureProgress;
 import io.tablelog.core.format.ReplicaState;
 import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.format.TableNaming;
 import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.lease.LeaseTarget;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.RedactedLogException;
 import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.runtime.SystemScheduler;
+import io.tablelog.core.service.TableNames;
 import io.tablelog.core.state.TableState;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -62,6 +66,12 @@ public final class Backup implements AutoCloseable {
   /** The oldest baseline of the passes that {@link #checkLateCopies} has not checked yet. */
   private @Nullable Baseline uncheckedBaseline;
 
+  /** The passes that an outage has ended since the last successful one. */
+  private int failedPassCount;
+
+  /** The name that this backup follows, or empty if it follows a directory. */
+  private String followedName = "";
+
   Backup(Catalog source, Replica replica) {
     this.source = source;
     this.replica = replica;
@@ -75,18 +85,33 @@ public final class Backup implements AutoCloseable {
    *     version 1, or if its directory in {@code target} holds anything but a replica
    */
   public static Backup openBackup(Catalog source, String tableName, Catalog target) {
+    Backup backup = new Backup(source, openReplica(source, tableName, target));
+    if (TableNames.isName(tableName)) {
+      backup.followedName = TableNames.normalizeName(tableName);
+    }
+    return backup;
+  }
+
+  /** Returns the directory of the table that has {@code name}, unless it is the replica's. */
+  static Optional<String> findSuccessor(Catalog source, Replica replica, String name) {
+    return awaitResult(source.getAsync().createClient().findDirectory(name))
+        .filter(table -> table.hasTable(name))
+        .map(DirectoryHead::directory)
+        .filter(directory -> !directory.equals(replica.directory()));
+  }
+
+  private static Replica openReplica(Catalog source, String tableName, Catalog target) {
     Replica replica = new Replica(target.getObjectStore(), source.resolveDirectory(tableName));
     Optional<ReplicaState> existing = replica.findState();
     if (existing.isPresent()) {
       var unused = replica.requireUnpromoted(existing.get());
       replica.createGuardHint();
-      return new Backup(source, replica);
+      return replica;
     }
     String name = source.loadTable(tableName).getName();
+    TableEngine engine = source.getEngine(replica.directory());
     CopyPass.requireSupportedTable(
-        name,
-        awaitResult(source.getEngine(replica.directory()).confirmHead()),
-        /* checksFiles= */ true);
+        name, engine, awaitResult(engine.confirmHead()), /* checksFiles= */ true);
     // With the replica, the warehouse no longer looks new.
     boolean hasCatalog =
         awaitResult(target.getAsync().getCatalogLog().createIfWarehouseIsNew()).hasCatalog();
@@ -96,19 +121,21 @@ public final class Backup implements AutoCloseable {
         name,
         target.getObjectStore().getLocation(""));
     var unused = replica.createState(source.getObjectStore().getLocation(""), name);
-    return new Backup(source, replica);
+    return replica;
   }
 
   /**
    * Copies every commit that was complete before this call, and then applies the source's cleanup
    * and erasure to the replica if that is due.
    *
-   * @throws IllegalStateException if the replica has been promoted, or is another table's
+   * @throws IllegalStateException if the replica has been promoted or is another table's, or if
+   *     another table has taken the name
    */
   @CanIgnoreReturnValue
   public BackupResult copyChanges() {
     BackupResult result = copyWithPin();
     createSweep().run();
+    requireSameTable();
     return result;
   }
 
@@ -131,6 +158,7 @@ public final class Backup implements AutoCloseable {
                 CompletableFuture.runAsync(createSweep(), executor)
                     .exceptionallyCompose(this::reportSweepFailure);
           }
+          requireSameTable();
         } catch (TableUnavailableException outage) {
           LOG.warn("The replica {} is behind: {}", replica.getLocation(), outage.getMessage());
         }
@@ -145,6 +173,21 @@ public final class Backup implements AutoCloseable {
   @Override
   public void close() {
     releasePins(0);
+  }
+
+  /** The replica would otherwise seem current, while the table with that name has no copy. */
+  private void requireSameTable() {
+    TableNaming naming = TableNames.resolveNaming(replica.directory(), header.getNaming());
+    if (!followedName.isEmpty()
+        && (naming.getIsReleased() || !naming.getName().equals(followedName))) {
+      Optional<String> successor = findSuccessor(source, replica, followedName);
+      checkState(
+          successor.isEmpty(),
+          "The name %s now belongs to the table in %s/, which this backup does not copy. Start the backup again to copy that table, and back up %s/ to continue its replica",
+          followedName,
+          successor.orElse(""),
+          replica.directory());
+    }
   }
 
   /** A failed sweep must not stop the copying, and is repeated after a delay. */
@@ -186,16 +229,41 @@ public final class Backup implements AutoCloseable {
     }
   }
 
-  /** Starts again if the source's cleanup or erasure may have deleted what an attempt needed. */
+  /** Outlasts an outage until no object has been copied for the request timeout. */
   BackupResult copyToHead() {
     AtomicLong objectCount = new AtomicLong();
     AtomicLong byteCount = new AtomicLong();
+    long progressNanos = System.nanoTime();
+    while (true) {
+      long previousObjectCount = objectCount.get();
+      try {
+        BackupResult result = repeatPasses(objectCount, byteCount);
+        failedPassCount = 0;
+        return result;
+      } catch (TableUnavailableException outage) {
+        failedPassCount++;
+        if (objectCount.get() > previousObjectCount) {
+          progressNanos = System.nanoTime();
+        }
+        if (Duration.ofNanos(System.nanoTime() - progressNanos)
+                .compareTo(source.getAsync().getRequestTimeout())
+            >= 0) {
+          throw outage;
+        }
+        awaitResult(SystemScheduler.getInstance().completeAfter(POLL_INTERVAL));
+      }
+    }
+  }
+
+  /** Starts again if the source's cleanup or erasure may have deleted what an attempt needed. */
+  private BackupResult repeatPasses(AtomicLong objectCount, AtomicLong byteCount) {
     for (int attemptCount = 1; ; attemptCount++) {
       ReplicaState start = replica.requireUnpromoted(replica.readState());
       TableEngine engine = source.getEngine(replica.directory());
       TableState head = awaitResult(engine.confirmHead());
       ObjectCopier copier =
-          new ObjectCopier(engine.getParts(), replica.getStore(), objectCount, byteCount);
+          new ObjectCopier(
+              engine.getParts(), replica.getStore(), failedPassCount, objectCount, byteCount);
       try {
         runPass(engine, head, start, copier);
         header = head.getHeader();

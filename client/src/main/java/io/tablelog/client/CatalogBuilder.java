@@ -2,6 +2,8 @@ package io.tablelog.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.format.LeaseHolder;
@@ -33,8 +35,7 @@ public final class CatalogBuilder {
   private @Nullable String warehouse;
   private @Nullable ObjectStore objectStore;
   private Map<String, String> environment = System.getenv();
-  private List<String> servers = List.of();
-  private boolean discoversServers = true;
+  private Optional<List<String>> configuredServers = Optional.empty();
   private @Nullable Scheduler scheduler;
   private @Nullable String owner;
   private Duration leaseTimeout = ClientSettings.DEFAULT_LEASE_TIMEOUT;
@@ -70,13 +71,13 @@ public final class CatalogBuilder {
 
   /**
    * Sets servers to use besides those that the warehouse lists, as the {@code HOST:PORT} addresses
-   * that they advertise. The single value {@code none} selects direct mode.
+   * that they advertise. The single value {@code none} selects direct mode. The default is the
+   * variable {@code TABLELOG_SERVERS}, except with {@link #setObjectStore} or if {@code
+   * TABLELOG_WAREHOUSE} names another warehouse.
    */
   @CanIgnoreReturnValue
   public CatalogBuilder setServers(List<String> servers) {
-    List<String> addresses = servers.stream().map(String::strip).distinct().toList();
-    this.discoversServers = !addresses.equals(List.of(NO_SERVERS));
-    this.servers = discoversServers ? addresses : List.of();
+    this.configuredServers = Optional.of(servers.stream().map(String::strip).distinct().toList());
     return this;
   }
 
@@ -171,6 +172,9 @@ public final class CatalogBuilder {
             : owner;
     LeaseHolder holder = LeaseHolders.describeToken(findToken()).setHost(readHostName()).build();
     ClientSettings settings = new ClientSettings(label, holder, leaseTimeout, requestTimeout);
+    List<String> addresses = configuredServers.orElseGet(this::readServersVariable);
+    boolean discoversServers = !addresses.equals(List.of(NO_SERVERS));
+    List<String> servers = discoversServers ? addresses : List.of();
     ConnectionSecurity security = getSecurity();
     ObjectStore store = openStore();
     boolean ownsStore = objectStore == null;
@@ -198,7 +202,10 @@ public final class CatalogBuilder {
         new ServerDiscovery(
             catalog,
             router,
-            connectServer,
+            address ->
+                identity.guardListedConnection(
+                    connectServer.apply(address),
+                    connections.getTableConnection(address)::requestStoreProof),
             clientScheduler,
             requestTimeout,
             security.token().isPresent());
@@ -238,6 +245,24 @@ public final class CatalogBuilder {
     } catch (IOException notLinux) {
       return findVariable("HOSTNAME").orElse("");
     }
+  }
+
+  private List<String> readServersVariable() {
+    CharMatcher slash = CharMatcher.is('/');
+    if (warehouse == null
+        || objectStore != null
+        || !slash
+            .trimTrailingFrom(findVariable("TABLELOG_WAREHOUSE").orElse(warehouse))
+            .equals(slash.trimTrailingFrom(warehouse))) {
+      return List.of();
+    }
+    return Splitter.on(',')
+        .trimResults()
+        .omitEmptyStrings()
+        .splitToList(findVariable("TABLELOG_SERVERS").orElse(""))
+        .stream()
+        .distinct()
+        .toList();
   }
 
   private Optional<String> findToken() {

@@ -254,8 +254,17 @@ record CatalogClient(AsyncCatalog catalog, CatalogLog log, TableService service)
                 : CompletableFuture.failedFuture(conflict));
   }
 
+  /** Guards the work that changes the store without a request that a server could deny. */
+  CompletableFuture<Void> requireAdminRight(String name) {
+    return Failures.callTranslated(
+        () ->
+            findCaller()
+                .thenAccept(
+                    caller -> caller.orElse(Caller.ANONYMOUS).checkRight(name, Right.ADMIN)));
+  }
+
   /** Fails if the servers reject this client's token or warehouse. */
-  CompletableFuture<Optional<Caller>> findCaller() {
+  private CompletableFuture<Optional<Caller>> findCaller() {
     ReadRequest request = ReadRequest.newBuilder().setTable(TableNames.CATALOG_DIRECTORY).build();
     return Futures.recoverFailure(
         Failures.callTranslated(() -> service.readSnapshot(request))

@@ -23,6 +23,7 @@ import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.PartReference;
 import io.tablelog.core.format.ReplicaState;
 import io.tablelog.core.format.Retention;
+import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.format.TableNaming;
 import io.tablelog.core.index.FileIndex;
 import io.tablelog.core.index.FilePage;
@@ -96,16 +97,34 @@ final class CopyPass {
   }
 
   /** Throws {@link IllegalArgumentException} if a replica cannot hold the table of {@code head}. */
-  static void requireSupportedTable(String name, TableState head, boolean checksFiles) {
+  static void requireSupportedTable(
+      String name, TableEngine source, TableState head, boolean checksFiles) {
     TableFormats.requireVersion2(head.getHeader().getFormat(), name, "A backup");
     TableFormats.requireWritable(head.getHeader().getFormat());
     checkArgument(
-        head.getHeader().getSourcesCount() == 0,
-        "Cannot back up table %s: backups do not support migrated or adopted tables",
+        !retainsMigratedTable(source, head.getHeader()),
+        "Cannot back up table %s: backups do not support migrated or adopted tables, or their successors until cleanup has expired them",
         name);
     if (checksFiles && head.getHeader().getImportLocationsCount() > 0) {
       visitFiles(head.files(), CopyPass::requireOwnedFile);
     }
+  }
+
+  /** The cleanup of a promoted replica would delete the adopted files that its source retains. */
+  private static boolean retainsMigratedTable(TableEngine source, TableHeader header) {
+    if (header.getSourcesCount() == 0) {
+      return false;
+    }
+    long incarnation = header.getSources(header.getSourcesCount() - 1).getIncarnation();
+    long oldestVersion = header.getRetention().getVersion();
+    if (oldestVersion <= incarnation) {
+      return true;
+    }
+    TableHeader oldest =
+        awaitResult(source.runAtVersion(oldestVersion, table -> completedFuture(table.header())));
+    return oldest.hasDefinition()
+        && (oldest.getIncarnation() == incarnation
+            || oldest.getOriginalIncarnation() == incarnation);
   }
 
   /** Throws {@link IllegalStateException} unless the source's log continues the replica's. */
@@ -129,7 +148,7 @@ final class CopyPass {
     if (head.getSequence() == start.getPublishedSequence()) {
       return start;
     }
-    requireSupportedTable(start.getTableName(), head, copiesSnapshot);
+    requireSupportedTable(start.getTableName(), source, head, copiesSnapshot);
     Retention oldest = start.getOldestCopied();
     Baseline copiedBaseline = Baseline.getDefaultInstance();
     if (copiesSnapshot) {

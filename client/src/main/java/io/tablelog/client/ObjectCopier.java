@@ -25,7 +25,7 @@ import java.util.function.Supplier;
  */
 final class ObjectCopier {
   /** Allows 256 small objects, 8 large ones, or 128 MiB in memory. */
-  private static final int PERMIT_COUNT = 256;
+  private static final int MAX_PERMIT_COUNT = 256;
 
   private static final int MAX_OBJECT_PERMIT_COUNT = 32;
   private static final long BYTES_PER_PERMIT = 512 << 10;
@@ -35,13 +35,28 @@ final class ObjectCopier {
 
   private final PartStore source;
   private final ObjectStore target;
-  private final Semaphore permits = new Semaphore(PERMIT_COUNT);
+  private final boolean isRetry;
+  private final int totalPermitCount;
+  private final Semaphore permits;
   private final AtomicReference<Throwable> firstFailure = new AtomicReference<>();
   private final AtomicLong objectCount;
   private final AtomicLong byteCount;
 
-  /** Adds what it copies to {@code objectCount} and {@code byteCount}. */
-  ObjectCopier(PartStore source, ObjectStore target, AtomicLong objectCount, AtomicLong byteCount) {
+  /**
+   * Adds what it copies to {@code objectCount} and {@code byteCount}.
+   *
+   * @param failedPassCount the preceding passes that failed. Each divides the concurrency by four,
+   *     because uploads time each other out on a slow link. Their copies are not repeated.
+   */
+  ObjectCopier(
+      PartStore source,
+      ObjectStore target,
+      int failedPassCount,
+      AtomicLong objectCount,
+      AtomicLong byteCount) {
+    this.isRetry = failedPassCount > 0;
+    this.totalPermitCount = MAX_PERMIT_COUNT >> (2 * Math.min(failedPassCount, 3));
+    this.permits = new Semaphore(totalPermitCount);
     this.source = source;
     this.target = target;
     this.objectCount = objectCount;
@@ -109,8 +124,8 @@ final class ObjectCopier {
 
   /** Waits until all started copies have succeeded or failed. */
   void awaitIdle() {
-    acquirePermits(PERMIT_COUNT);
-    permits.release(PERMIT_COUNT);
+    acquirePermits(totalPermitCount);
+    permits.release(totalPermitCount);
   }
 
   private void startCopy(long objectByteCount, Supplier<CompletableFuture<Void>> copy) {
@@ -118,7 +133,10 @@ final class ObjectCopier {
       awaitCopies();
     }
     int permitCount =
-        (int) Math.min(MAX_OBJECT_PERMIT_COUNT, 1 + objectByteCount / BYTES_PER_PERMIT);
+        (int)
+            Math.min(
+                Math.min(MAX_OBJECT_PERMIT_COUNT, totalPermitCount),
+                1 + objectByteCount / BYTES_PER_PERMIT);
     acquirePermits(permitCount);
     Futures.observeOutcome(
         Futures.callOperation(copy),
@@ -140,7 +158,7 @@ final class ObjectCopier {
 
   private CompletableFuture<Void> copyUnlessPresent(
       String key, boolean mayExist, Supplier<CompletableFuture<Void>> copy) {
-    return mayExist
+    return mayExist || isRetry
         ? target
             .headObject(key)
             .thenCompose(found -> found.isPresent() ? completedFuture(null) : copy.get())

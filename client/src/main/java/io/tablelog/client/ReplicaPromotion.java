@@ -20,10 +20,10 @@ import io.tablelog.core.log.FormatFeature;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.RetentionObjects;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.Refusal;
 import io.tablelog.core.runtime.Futures;
-import io.tablelog.core.service.Caller;
-import io.tablelog.core.service.Right;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.state.ControlState;
 import io.tablelog.core.state.LogPosition;
@@ -47,7 +47,11 @@ public final class ReplicaPromotion {
   private final Catalog catalog;
   private final Replica replica;
 
-  private ReplicaPromotion(Catalog catalog, Replica replica) {
+  /** Empty if the replica was found by its directory. */
+  private final String requestedName;
+
+  private ReplicaPromotion(Catalog catalog, Replica replica, String requestedName) {
+    this.requestedName = requestedName;
     this.catalog = catalog;
     this.replica = replica;
   }
@@ -89,7 +93,7 @@ public final class ReplicaPromotion {
         "Several replicas have the name %s; use one of %s instead",
         name,
         matches.stream().map(match -> TableNames.referToDirectory(match.directory())).toList());
-    return new ReplicaPromotion(catalog, matches.get(0));
+    return new ReplicaPromotion(catalog, matches.get(0), name);
   }
 
   /** Returns the location of the warehouse from which the last copy came. */
@@ -111,9 +115,13 @@ public final class ReplicaPromotion {
       requireRights(state.getTableName());
       try (Backup backup = new Backup(source, replica)) {
         // Whatever stops a copy should do so before the fence, which is permanent.
-        var unusedFirst = backup.copyToHead();
-        claimPublishedName(replica.readState());
-        fenceSource(source, state);
+        ReplicaState checked;
+        do {
+          var unused = backup.copyToHead();
+          checked = replica.readState();
+          requireSameTable(source);
+          claimPublishedName(checked);
+        } while (!tryFenceSource(source, checked));
         var unusedLast = backup.copyToHead();
       } catch (IllegalStateException failure) {
         // A concurrent promotion ends the copying.
@@ -163,6 +171,12 @@ public final class ReplicaPromotion {
     return state.getPublishedVersion();
   }
 
+  /** Returns the name of the promoted table, or empty if that table is dropped. */
+  public Optional<String> findPromotedName() {
+    DirectoryHead table = readPromotedHead();
+    return Optional.of(table.getName()).filter(table::hasTable);
+  }
+
   private DirectoryHead readPromotedHead() {
     String directory = replica.directory();
     ReadRequest request = ReadRequest.newBuilder().setTable(directory).build();
@@ -176,11 +190,8 @@ public final class ReplicaPromotion {
         replica.getLocation());
   }
 
-  /** A promotion writes to the store directly, so no server can deny it. */
   private void requireRights(String name) {
-    awaitResult(catalog.getAsync().createClient().findCaller())
-        .orElse(Caller.ANONYMOUS)
-        .checkRight(name, Right.ADMIN);
+    awaitResult(catalog.getAsync().createClient().requireAdminRight(name));
   }
 
   private void claimPublishedName(ReplicaState state) {
@@ -238,17 +249,38 @@ public final class ReplicaPromotion {
         isFenced ? "fenced" : "not fenced");
   }
 
-  private void fenceSource(Catalog source, ReplicaState state) {
-    CommitRequest.Builder request = CommitRequest.newBuilder().setTable(replica.directory());
+  /** A name that has passed to another table must not promote its former table unnoticed. */
+  private void requireSameTable(Catalog source) {
+    if (!requestedName.isEmpty()) {
+      Optional<String> successor = Backup.findSuccessor(source, replica, requestedName);
+      checkState(
+          successor.isEmpty(),
+          "The name %s now belongs to the table in %s/ of the source, but its replica is that of %s/. Back up the new table, and promote either by its DIRECTORY/",
+          requestedName,
+          successor.orElse(""),
+          replica.directory());
+    }
+  }
+
+  /** Returns false if a commit after the published version of {@code state} needs a new check. */
+  private boolean tryFenceSource(Catalog source, ReplicaState state) {
+    CommitRequest.Builder request =
+        CommitRequest.newBuilder()
+            .setTable(replica.directory())
+            .setReadVersion(state.getPublishedVersion());
     request
         .getRecordBuilder()
         .getFenceBuilder()
         .setReplicaId(state.getReplicaId())
         .setReplicaLocation(replica.getLocation());
+    CommitResponse response =
+        awaitResult(source.getAsync().createClient().service().submitCommit(request.build()));
+    if (response.hasRefusal()
+        && response.getRefusal().getReason() != Refusal.Reason.TABLE_DROPPED) {
+      return false;
+    }
     // The fence of an earlier run refuses this one. The stored log also shows that the committer
     // uses the store from which the copies come.
-    var unused =
-        awaitResult(source.getAsync().createClient().service().submitCommit(request.build()));
     Fence fence =
         awaitResult(source.getEngine(replica.directory()).confirmHead()).getHeader().getFence();
     checkState(
@@ -256,6 +288,7 @@ public final class ReplicaPromotion {
         "The source of %s is not fenced for it, but for replicaLocation=%s",
         replica.getLocation(),
         fence.getReplicaLocation());
+    return true;
   }
 
   /**

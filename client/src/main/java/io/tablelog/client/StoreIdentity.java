@@ -1,8 +1,10 @@
 package io.tablelog.client;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.primitives.Longs;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.log.CorruptLogException;
 import io.tablelog.core.log.LogFile;
@@ -16,6 +18,7 @@ import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.ServiceException.Code;
 import io.tablelog.core.service.TableRequest;
+import io.tablelog.protocol.Acknowledgement;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import io.tablelog.storage.StoredObject;
@@ -23,6 +26,8 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +55,72 @@ final class StoreIdentity {
   /** Returns a view of {@code connection} that denies such commits if the stores differ. */
   ServerConnection guardConnection(ServerConnection connection) {
     return new GuardedConnection(connection);
+  }
+
+  /**
+   * Returns a view of {@code connection} that denies every call unless the server proves that it
+   * writes to this client's store. A copy of a warehouse also lists the servers of its original.
+   */
+  ServerConnection guardListedConnection(
+      ServerConnection connection,
+      Function<Duration, CompletableFuture<Acknowledgement>> requestProof) {
+    return new ServerConnection() {
+      private @Nullable CompletableFuture<Boolean> proof;
+
+      @Override
+      public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
+        CompletableFuture<Boolean> checked = checkOnce(EARLY_READ_TIMEOUT);
+        return checked.isDone() && !checked.isCompletedExceptionally()
+            ? connection.sendRequest(request, context)
+            : checked.thenCompose(unused -> connection.sendRequest(request, context));
+      }
+
+      @Override
+      public CompletableFuture<Optional<Duration>> pingServer(Duration timeout) {
+        return connection
+            .pingServer(timeout)
+            .thenCompose(uptime -> checkOnce(timeout).thenApply(unused -> uptime));
+      }
+
+      private synchronized CompletableFuture<Boolean> checkOnce(Duration timeout) {
+        if (proof == null || proof.isCompletedExceptionally()) {
+          Supplier<CompletableFuture<Boolean>> check =
+              () -> requestProof.apply(timeout).thenCompose(StoreIdentity.this::compareProof);
+          // A delayed write of the server can overwrite a newer number.
+          proof =
+              Futures.recoverFailure(
+                  Futures.callOperation(check),
+                  ServiceException.class,
+                  failure ->
+                      failure.getCode() == Code.PERMISSION_DENIED
+                          ? check.get()
+                          : failedFuture(failure));
+        }
+        return proof;
+      }
+    };
+  }
+
+  /** Yields false if there is no proof, as from a server of an earlier release. */
+  private CompletableFuture<Boolean> compareProof(Acknowledgement proof) {
+    if (proof.getProofKey().isEmpty()) {
+      return completedFuture(false);
+    }
+    return translateStorageFailure(
+        warehouse
+            .getObject(proof.getProofKey())
+            .thenAccept(
+                stored -> {
+                  if (stored
+                      .map(object -> Longs.tryParse(new String(object.bytes(), US_ASCII)))
+                      .filter(number -> number >= proof.getProofNumber())
+                      .isEmpty()) {
+                    throw new ServiceException(
+                        Code.PERMISSION_DENIED,
+                        "A listed server uses another store than this client; check the storage endpoint. If %s is a copy, run `tablelog servers --remove` there"
+                            .formatted(warehouse.getLocation("")));
+                  }
+                }));
   }
 
   private final class GuardedConnection implements ServerConnection {

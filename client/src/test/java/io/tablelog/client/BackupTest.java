@@ -10,6 +10,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.StoredRetention;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.format.ReplicaState;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.log.LogHint;
@@ -19,6 +20,7 @@ import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
+import io.tablelog.testing.KnownBugs;
 import io.tablelog.testing.ObjectText;
 import io.tablelog.testing.StoppingStore;
 import java.io.IOException;
@@ -29,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -641,6 +644,105 @@ class BackupTest extends DirectModeFixture {
     }
 
     assertThat(listKeys(emptyStore, "")).isEmpty();
+  }
+
+  @Test
+  void refusesToFollowOrPromoteANameThatHasPassedToAnotherTable() {
+    Catalog target = openCatalog(targetStore);
+    try (Backup backup = Backup.openBackup(catalog, "tags", target)) {
+      catalog.renameTable("tags", "labels");
+      assertThat(backup.copyChanges().version()).isEqualTo(2);
+      catalog.renameTable("labels", "tags");
+      catalog.dropTable("tags");
+      backup.copyChanges();
+      catalog.createTable("next", TestFiles.DEFINITION);
+      catalog.renameTable("next", "tags");
+
+      assertThatThrownBy(backup::copyChanges).hasMessageContaining("the table in next/");
+    }
+    assertThatThrownBy(
+            () -> ReplicaPromotion.findReplica(target, "tags").promoteAfterFence(catalog))
+        .hasMessageContaining("the table in next/");
+
+    copyTable();
+    ReplicaPromotion.findReplica(target, "next/").promoteAfterFence(catalog);
+    ReplicaPromotion.findReplica(target, "tags/").promoteAfterFence(catalog);
+    assertThat(target.resolveDirectory("tags")).isEqualTo("next");
+  }
+
+  @Test
+  void resumesAPassAfterATimeoutWithoutUploadingAFileAgain() {
+    copyTable();
+    appendBatch(table, 0, "a", 150);
+    AtomicLong uploadCount = new AtomicLong();
+    ObjectStore slowLink =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                method.getName().equals("putObject")
+                        && ((String) arguments[0]).contains("/data/")
+                        && uploadCount.incrementAndGet() == 100
+                    ? CompletableFuture.failedFuture(new TableUnavailableException("timeout", null))
+                    : method.invoke(targetStore, arguments));
+
+    BackupResult result = copyTable("tags", slowLink);
+
+    assertThat(result.version()).isEqualTo(2);
+    assertThat(result.objectCount()).isEqualTo(150);
+    assertThat(forcePromotion().verifyTable().problems()).isEmpty();
+  }
+
+  @Test
+  void copiesTheSuccessorOfAMigratedTableOnceThatHasExpired() {
+    try (MigrationStep step = MigrationStep.beginCreation(catalog, "t", TestFiles.DEFINITION)) {
+      var unused =
+          step.commitFiles(
+              MigrationSource.newBuilder()
+                  .setRoot("/lake")
+                  .setPhase(MigrationSource.Phase.ADOPTED)
+                  .build(),
+              List.of(),
+              List.of());
+    }
+    assertThatThrownBy(() -> copyTable("t", targetStore)).hasMessageContaining("migrated");
+    catalog.dropTable("t");
+    appendBatch(catalog.createTable("t", TestFiles.DEFINITION), 0, "a", 1);
+    assertThatThrownBy(() -> copyTable("t", targetStore)).hasMessageContaining("migrated");
+
+    catalog.cleanupTable("t", PURGE);
+    copyTable("t", targetStore);
+
+    assertThat(forcePromotion("t").getSnapshot().getFileCount()).isEqualTo(1);
+  }
+
+  @Test
+  void copiesALargeFileThroughADirectoryThatLaterProcessesDelete() throws Exception {
+    byte[] bytes = new byte[5 << 20];
+    Table source = catalog.createTable("large", TableDefinition.parseText("x int"));
+    try (Append append = source.beginAppend()) {
+      String path = append.getFileAllocator().allocatePath();
+      source.getObjectStore().putObject(path, bytes).join();
+      append.addFile(
+          DataFile.builder().setPath(path).setByteCount(bytes.length).setRowCount(1).build());
+      append.commitWithoutBatchId();
+    }
+    List<String> localPaths = new CopyOnWriteArrayList<>();
+
+    copyTable(
+        "large",
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("uploadFile")) {
+                localPaths.add(arguments[1].toString());
+              }
+              return method.invoke(targetStore, arguments);
+            }));
+
+    assertThat(localPaths).isNotEmpty();
+    KnownBugs.expectFailure(
+        "backup-killed-copier-leaves-temporary-files",
+        () -> assertThat(localPaths).allMatch(path -> path.contains("tablelog-engine-")));
   }
 
   /**

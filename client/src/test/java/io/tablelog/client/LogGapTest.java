@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.reflect.Reflection;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.log.LogFile;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import io.tablelog.testing.KnownBugs;
@@ -17,8 +19,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LogGapTest extends DirectModeFixture {
@@ -87,16 +93,79 @@ class LogGapTest extends DirectModeFixture {
     assertThat(store.headObject("tags/" + LogFile.getKey(5)).join()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"packs, 5, 70", "probes, 5, 60"})
+  void findsTheHeadBeyondALongGapWhileListingsFail(
+      String evidence, int firstLostSequence, int lastLostSequence) {
+    createGap("3", firstLostSequence, lastLostSequence);
+    if (evidence.equals("probes")) {
+      deletePacks();
+    }
+
+    assertThat(listFilesWhileListingsFail()).hasSize(80);
+  }
+
   @Test
-  void findsTheHeadBeyondALongGapWhileListingsFail() throws Exception {
-    createLongGap("3");
-    ObjectStore failing =
-        delayListings(CompletableFuture.failedFuture(new StorageException("injected", true)));
+  void findsTheHeadBeyondALongGapWithoutPacksWhileListingsFail() throws Exception {
+    createGap("3", 5, 70);
+    deletePacks();
 
-    try (Catalog other = Catalog.builder().setObjectStore(failing).build()) {
-      List<DataFile> files = listFiles(other.loadTable("tags"));
+    List<DataFile> files = listFilesWhileListingsFail();
 
-      KnownBugs.expectFailure("log-gap-after-old-hint", () -> assertThat(files).hasSize(80));
+    KnownBugs.expectFailure("log-gap-after-old-hint", () -> assertThat(files).hasSize(80));
+  }
+
+  @Test
+  void refusesALogThatHasLostItsNewestObjects() {
+    for (int index = 0; index < 40; index++) {
+      appendFiles(table, "a", 1);
+    }
+    catalog.close();
+    deleteLogObjects(11, 100);
+
+    try (Catalog other = Catalog.builder().setObjectStore(store).build()) {
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThatThrownBy(() -> appendFiles(other.loadTable("tags"), "a", 1))
+            .hasMessageContaining(LogFile.getKey(11) + " is missing");
+      }
+    }
+    assertThat(store.headObject("tags/" + LogFile.getKey(11)).join()).isEmpty();
+  }
+
+  @Test
+  void opensAnUndamagedLogWithAHintBeyondItsEndWhileListingsFail() {
+    appendFiles(table, "a", 1);
+    store.putObject("tags/log_hint", "64".getBytes(StandardCharsets.US_ASCII)).join();
+
+    assertThat(listFilesWhileListingsFail()).hasSize(1);
+  }
+
+  @Test
+  void commitsNothingAfterAHeadThatTheStoreHasLost() {
+    AtomicLong offsetNanos = new AtomicLong();
+    Scheduler system = SystemScheduler.getInstance();
+    Scheduler scheduler =
+        Reflection.newProxy(
+            Scheduler.class,
+            (proxy, method, arguments) ->
+                method.getName().equals("getNanoTime")
+                    ? (Object) (system.getNanoTime() + offsetNanos.get())
+                    : method.invoke(system, arguments));
+    try (Catalog running =
+        Catalog.builder().setObjectStore(store).setScheduler(scheduler).build()) {
+      Table handle = running.loadTable("tags");
+      appendFiles(handle, "a", 1);
+      long restoredSequence = running.getEngine("tags").confirmHead().join().getSequence();
+      appendFiles(handle, "a", 1);
+      deleteLogObjects(restoredSequence + 1, 100);
+      offsetNanos.set(Duration.ofSeconds(2).toNanos());
+
+      assertThatThrownBy(() -> appendFiles(handle, "a", 1))
+          .hasMessageContaining("restart this process");
+      assertThatThrownBy(handle::getSnapshot).hasMessageContaining("restart this process");
+    }
+    try (Catalog other = Catalog.builder().setObjectStore(store).build()) {
+      assertThat(listFiles(other.loadTable("tags"))).hasSize(1);
     }
   }
 
@@ -125,15 +194,45 @@ class LogGapTest extends DirectModeFixture {
                 : method.invoke(store, arguments));
   }
 
+  private List<DataFile> listFilesWhileListingsFail() {
+    ObjectStore failing =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                method.getName().startsWith("list")
+                    ? CompletableFuture.failedFuture(new StorageException("injected", false))
+                    : method.invoke(store, arguments));
+    try (Catalog other = Catalog.builder().setObjectStore(failing).build()) {
+      return listFiles(other.loadTable("tags"));
+    }
+  }
+
+  private void deletePacks() {
+    store
+        .deleteObjects(IntStream.range(0, 16).mapToObj(slot -> "tags/log_pack_" + slot).toList())
+        .join();
+  }
+
+  private void deleteLogObjects(long firstSequence, long lastSequence) {
+    store
+        .deleteObjects(
+            LongStream.rangeClosed(firstSequence, lastSequence)
+                .mapToObj(sequence -> "tags/" + LogFile.getKey(sequence))
+                .toList())
+        .join();
+  }
+
   private void createLongGap(String hint) {
+    createGap(hint, 10, 70);
+  }
+
+  private void createGap(String hint, int firstLostSequence, int lastLostSequence) {
     for (int index = 0; index < 80; index++) {
       appendFiles(table, "a", 1);
     }
     assertThat(table.writeCheckpoint()).isTrue();
     catalog.close();
-    for (int sequence = 10; sequence <= 70; sequence++) {
-      store.deleteObjects(List.of("tags/" + LogFile.getKey(sequence))).join();
-    }
+    deleteLogObjects(firstLostSequence, lastLostSequence);
     store.putObject("tags/log_hint", hint.getBytes(StandardCharsets.US_ASCII)).join();
   }
 }

@@ -84,7 +84,7 @@ class VerificationReportTest extends DirectModeFixture {
   }
 
   @Test
-  void reportsTheLossOfTheNewestLogObjectsUntilACheckpointAcceptsIt() {
+  void reportsTheLossOfTheNewestLogObjectsUntilTheHintIsRemoved() {
     commitFiles("a", 1);
     List<String> earlierKeys = listKeys();
     commitFiles("a", 1);
@@ -100,6 +100,7 @@ class VerificationReportTest extends DirectModeFixture {
           .singleElement()
           .asString()
           .contains(lostKeys.get(0).substring("tags/".length()));
+      store.deleteObjects(List.of("tags/log_hint")).join();
       assertThat(operator.loadTable("tags").writeCheckpoint()).isTrue();
       assertThat(operator.verifyTable("tags").problems()).isEmpty();
     }

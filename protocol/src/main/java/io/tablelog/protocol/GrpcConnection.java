@@ -191,6 +191,17 @@ public final class GrpcConnection implements ServerConnection, TableBackend, Aut
                     : Optional.empty());
   }
 
+  /** Like {@link #pingServer}, but asks the server to write a proof of its store first. */
+  public CompletableFuture<Acknowledgement> requestStoreProof(Duration timeout) {
+    listChannels().forEach(ManagedChannel::resetConnectBackoff);
+    return sendCall(
+        commitChannel,
+        TablesGrpc.getPingMethod(),
+        PingRequest.newBuilder().setRequestsStoreProof(true).build(),
+        createHeaders(""),
+        RequestContext.createWithTimeout(timeout));
+  }
+
   /** Sends a batch to a server or to a sequencer. */
   CompletableFuture<BatchResponse> submitBatch(BatchRequest request, RequestContext context) {
     return sendCall(

@@ -36,6 +36,7 @@ import io.tablelog.server.request.RecordCommitter;
 import io.tablelog.server.request.RequestGate;
 import io.tablelog.server.request.ResourceCheck;
 import io.tablelog.server.rpc.RpcListener;
+import io.tablelog.server.rpc.StoreProofWriter;
 import io.tablelog.server.sequencing.BatchForwarder;
 import io.tablelog.server.sequencing.ChildSequencer;
 import io.tablelog.server.sequencing.RemoteSequencer;
@@ -172,7 +173,7 @@ public final class TableServer implements AutoCloseable {
             scheduler);
     http.startServing();
     rpc.serveBatches(gate.getAdmission(), BatchRequest::getSerializedSize, forwarder::submitBatch);
-    rpc.startServing(gate, standby::followTable);
+    rpc.startServing(gate, standby::followTable, new StoreProofWriter(store));
     superviseWorker(() -> children.createBuilder(policy.get()));
   }
 

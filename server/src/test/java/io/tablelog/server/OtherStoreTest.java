@@ -8,24 +8,30 @@ import com.google.common.reflect.Reflection;
 import io.tablelog.client.Append;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.CatalogBuilder;
 import io.tablelog.client.Committed;
 import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.server.access.TlsFiles;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import okhttp3.tls.HeldCertificate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -190,6 +196,39 @@ class OtherStoreTest extends ServerFixture {
       }
     }
     assertThat(other.getSnapshot().getRowCount()).isEqualTo(hasMoved ? 1 : 101);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsNothingToTheListedServerOfTheOriginal(boolean hasToken, @TempDir Path directory)
+      throws Exception {
+    closeLater(configureClient().build()).createTable(TABLE, DEFINITION);
+    HeldCertificate certificate =
+        new HeldCertificate.Builder().addSubjectAlternativeName("127.0.0.1").rsa2048().build();
+    Path chain = Files.writeString(directory.resolve("chain.pem"), certificate.certificatePem());
+    Path key = Files.writeString(directory.resolve("key.pem"), certificate.privateKeyPkcs8Pem());
+    TableServer server =
+        startServer(configureServer().setTls(new TlsFiles(chain, key)).setRegistersAddress(true));
+    Catalog original =
+        closeLater(configureClient().setTrustedCertificates(chain).setToken("secret").build());
+    waitUntil(() -> original.listServers().contains(server.getAddress()));
+    assertThat(original.listTables()).containsExactly(TABLE);
+    ObjectStore other = createOtherStore(/* isCopy= */ false);
+    for (ObjectInfo object : store.listObjects("", "").join().objects()) {
+      byte[] bytes = store.getObject(object.key()).join().orElseThrow().bytes();
+      other.putObject(object.key(), bytes).join();
+    }
+    CatalogBuilder builder = configureClient().setTrustedCertificates(chain).setObjectStore(other);
+    Catalog copy = closeLater((hasToken ? builder.setToken("secret") : builder).build());
+
+    if (hasToken) {
+      assertThatThrownBy(() -> copy.dropTable(TABLE)).hasMessageContaining("another store");
+    } else {
+      copy.dropTable(TABLE);
+      assertThat(copy.listTables()).isEmpty();
+    }
+
+    assertThat(original.listTables()).containsExactly(TABLE);
   }
 
   private ObjectStore createOtherStore(boolean isCopy) {

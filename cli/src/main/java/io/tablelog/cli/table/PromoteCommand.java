@@ -2,7 +2,9 @@ package io.tablelog.cli.table;
 
 import io.tablelog.cli.framework.CatalogCommand;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.ReplicaPromotion;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -16,7 +18,7 @@ import picocli.CommandLine.Parameters;
     },
     footer = "  tablelog promote tags --warehouse s3://standby/warehouse --force")
 public final class PromoteCommand extends CatalogCommand {
-  private record Result(long version, boolean isForced) {}
+  private record Result(long version, boolean isForced, boolean isDropped) {}
 
   @Parameters(paramLabel = "TABLE", description = "The table's name, or its DIRECTORY/.")
   private String tableName;
@@ -31,17 +33,27 @@ public final class PromoteCommand extends CatalogCommand {
   protected void runWithCatalog(Catalog catalog) {
     ReplicaPromotion promotion = ReplicaPromotion.findReplica(catalog, tableName);
     long version = isForced ? promotion.promoteWithoutFence() : promoteAfterFence(promotion);
+    Optional<String> name = promotion.findPromotedName();
     printResult(
-        new Result(version, isForced),
-        "Promoted table %s at version %d.%s"
+        new Result(version, isForced, name.isEmpty()),
+        "Promoted table %s at version %d.%s%s"
             .formatted(
-                tableName, version, isForced ? " Rerun the jobs that committed later." : ""));
+                name.orElse(tableName),
+                version,
+                name.isEmpty() ? " It is dropped, so only `tablelog undrop` can use it." : "",
+                isForced ? " Rerun the jobs that committed later." : ""));
   }
 
   private long promoteAfterFence(ReplicaPromotion promotion) {
     String location = promotion.getSourceWarehouse();
     try (Catalog source = RemoteWarehouse.openCatalog(location, getOptions())) {
       return promotion.promoteAfterFence(source);
+    } catch (PermissionDeniedException denial) {
+      getConsole()
+          .printMessage(
+              "The source %s takes its servers from TABLELOG_REMOTE_TABLELOG_SERVERS, and its token from TABLELOG_REMOTE_TABLELOG_TOKEN if that is set."
+                  .formatted(location));
+      throw denial;
     } catch (RuntimeException failure) {
       getConsole()
           .printMessage(

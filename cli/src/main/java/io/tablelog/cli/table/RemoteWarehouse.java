@@ -18,6 +18,7 @@ final class RemoteWarehouse {
   /** An override replaces its whole group, in which another variable could outrank it. */
   private static final List<Set<String>> VARIABLE_GROUPS =
       List.of(
+          Set.of("TABLELOG_SERVERS", "TABLELOG_WAREHOUSE"),
           Set.of("TABLELOG_S3_ENDPOINTS", "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"),
           Set.of("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN", "AWS_PROFILE"));
 
@@ -40,6 +41,10 @@ final class RemoteWarehouse {
           }
         });
     Map<String, String> environment = new HashMap<>(variables);
+    if (environment.getOrDefault("TABLELOG_WAREHOUSE", "").isEmpty()) {
+      // These servers belong to the warehouse on the command line.
+      environment.remove("TABLELOG_SERVERS");
+    }
     VARIABLE_GROUPS.stream()
         .filter(group -> !Collections.disjoint(group, overrides.keySet()))
         .forEach(environment.keySet()::removeAll);

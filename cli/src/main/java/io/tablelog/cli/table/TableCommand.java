@@ -16,7 +16,11 @@ abstract class TableCommand extends CatalogCommand {
 
   @Override
   protected final void runWithCatalog(Catalog catalog) throws Exception {
-    runWithTable(catalog.loadTable(tableName));
+    runWithTable(loadTable(catalog, tableName));
+  }
+
+  Table loadTable(Catalog catalog, String name) {
+    return catalog.loadTable(name);
   }
 
   /** Returns whether the parameter is {@code DIRECTORY/}, which no rename gives another table. */

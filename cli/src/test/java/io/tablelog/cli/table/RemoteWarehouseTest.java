@@ -7,6 +7,20 @@ import org.junit.jupiter.api.Test;
 
 class RemoteWarehouseTest {
   @Test
+  void usesOnlyTheServersThatAreSetForTheOtherWarehouse() {
+    assertThat(RemoteWarehouse.resolveEnvironment(Map.of("TABLELOG_SERVERS", "standby:1")))
+        .doesNotContainKey("TABLELOG_SERVERS");
+    assertThat(
+            RemoteWarehouse.resolveEnvironment(
+                Map.of(
+                    "TABLELOG_WAREHOUSE", "s3://standby/warehouse",
+                    "TABLELOG_SERVERS", "standby:1",
+                    "TABLELOG_REMOTE_TABLELOG_SERVERS", "primary:1")))
+        .containsEntry("TABLELOG_SERVERS", "primary:1")
+        .doesNotContainKey("TABLELOG_WAREHOUSE");
+  }
+
+  @Test
   void inheritsNoVariableThatWouldOutrankAnOverride() {
     Map<String, String> environment =
         RemoteWarehouse.resolveEnvironment(

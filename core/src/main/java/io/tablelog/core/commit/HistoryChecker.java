@@ -212,6 +212,12 @@ public final class HistoryChecker {
       return checkUndrop(request, commit, state);
     }
     long readVersion = request.getReadVersion();
+    if (commit.record().hasFence()) {
+      requireCondition(
+          readVersion <= state.getVersion(), "No version has readVersion=%d", readVersion);
+      return findConflict(
+          commit.readSet(), previous == null ? readVersion : previous.version(), state);
+    }
     long incarnation = CompoundCommits.getReadIncarnation(request);
     Entry entry = commit.record().getEntry();
     requireCondition(

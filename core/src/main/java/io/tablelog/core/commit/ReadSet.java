@@ -32,6 +32,7 @@ final class ReadSet {
   private static final int MAXIMUM_REPORTED_FILE_COUNT = 8;
 
   private final long readVersion;
+  private final boolean isConditionalFence;
   private final boolean restores;
   private final boolean dependsOnFileLayout;
   private final boolean addsVectors;
@@ -47,6 +48,7 @@ final class ReadSet {
 
   ReadSet(CommitRequest request, ChangedFiles files) {
     readVersion = request.getReadVersion();
+    isConditionalFence = request.getRecord().hasFence() && readVersion > 0;
     addsVectors = request.getRecord().getEntry().getData().getAdded().getDeletedRowCount() > 0;
     restores = request.getRecord().getEntry().getData().getKind() == DataChange.Kind.RESTORE;
     dependsOnFileLayout = restores || request.getDependsOnFileLayout();
@@ -72,6 +74,7 @@ final class ReadSet {
 
   private ReadSet(ReadSet removals) {
     readVersion = removals.readVersion;
+    isConditionalFence = false;
     restores = false;
     dependsOnFileLayout = false;
     addsVectors = false;
@@ -90,7 +93,7 @@ final class ReadSet {
 
   /** Returns whether no entry can conflict, as for a blind append. */
   boolean isEmpty() {
-    return predicates.isEmpty() && removedFiles.isEmpty();
+    return predicates.isEmpty() && removedFiles.isEmpty() && !isConditionalFence;
   }
 
   /** Returns whether a staged part of {@code change} must be read to decide on a conflict. */
@@ -149,6 +152,9 @@ final class ReadSet {
    * @param files the entry's inline files, and those of the parts that {@link #needsPart} selects
    */
   @Nullable Refusal findConflict(Entry entry, ChangedFiles files) {
+    if (isConditionalFence) {
+      return findFenceConflict(entry);
+    }
     if (entry.hasAlter()) {
       return findDefinitionConflict(entry);
     }
@@ -213,6 +219,18 @@ final class ReadSet {
         .setVersion(entry.getVersion())
         .setFiles(FileList.of(ImmutableSet.copyOf(reported)).toBytes())
         .build();
+  }
+
+  /** A replica may be unable to copy these entries, or to take the name that they give. */
+  private @Nullable Refusal findFenceConflict(Entry entry) {
+    DataChange.Kind kind = entry.getData().getKind();
+    return entry.getVersion() > readVersion
+            && (kind == DataChange.Kind.IMPORT
+                || kind == DataChange.Kind.RESTORE
+                || entry.hasNaming()
+                || entry.hasDrop())
+        ? refuseAlter(entry, "imported, restored, renamed or dropped the table after the fence's")
+        : null;
   }
 
   private @Nullable Refusal findDefinitionConflict(Entry alter) {

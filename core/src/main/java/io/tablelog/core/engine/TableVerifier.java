@@ -23,6 +23,7 @@ import io.tablelog.core.log.LogCache;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogRedaction;
+import io.tablelog.core.log.TruncatedLogException;
 import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.part.PartCache;
 import io.tablelog.core.part.PartStore;
@@ -118,8 +119,12 @@ final class TableVerifier {
                     missing.stream()
                         .map(CorruptLogException::createForMissingObject)
                         .forEach(failure -> reportProblem(String.valueOf(failure.getMessage()))))
-            .thenCompose(unused -> LogTruncation.findTruncation(parts.getObjectStore(), probe))
-            .thenAccept(truncation -> truncation.ifPresent(this::reportProblem))
+            .thenCompose(
+                unused ->
+                    Futures.recoverFailure(
+                        probe.confirmHead().thenAccept(head -> {}),
+                        TruncatedLogException.class,
+                        this::reportFailure))
             .thenCompose(unused -> follower.runWithRecovery(this::checkIndex))
             .thenCompose(this::checkLog)
             .thenCompose(unused -> checkDataFiles());

@@ -177,10 +177,21 @@ public final class HeadProbe {
       windowSize = chooseWindowSize(startNanos);
     }
     Futures.observeOutcome(
-        Futures.callOperation(() -> sendProbe(windowSize))
-            .thenCompose(unused -> follower.checkStoredHead()),
+        Futures.callOperation(() -> sendCheckedProbe(windowSize)),
         unused -> finishProbe(probeNumber, startNanos, null),
         failure -> finishProbe(probeNumber, startNanos, failure));
+  }
+
+  /**
+   * The check of the known head overlaps the probe, and is repeated on the new head if it fails.
+   */
+  private CompletableFuture<Void> sendCheckedProbe(int windowSize) {
+    if (follower.findState() == null) {
+      return sendProbe(windowSize).thenCompose(unused -> follower.checkStoredHead());
+    }
+    CompletableFuture<Void> check = follower.checkStoredHead();
+    return sendProbe(windowSize)
+        .thenCompose(unused -> check.exceptionallyCompose(failure -> follower.checkStoredHead()));
   }
 
   private CompletableFuture<Void> sendProbe(int windowSize) {
@@ -193,12 +204,19 @@ public final class HeadProbe {
                   loadLimiter.limitLoad(
                       hasStartedLoad.getAndSet(true), () -> follower.catchUpBeyondGaps(hint)))
           .thenCompose(unused -> follower.awaitListing())
-          .thenCompose(unused -> follower.catchUpWithListing());
+          .thenCompose(unused -> follower.catchUpWithListing())
+          .thenCompose(unused -> hint.thenCompose(follower::checkTruncation));
     }
     if (mayMissGap()) {
       return follower
           .catchUpWithListing()
-          .thenCompose(unused -> follower.catchUpBeyondGaps(LogHint.readHint(follower.getStore())));
+          .thenCompose(
+              unused -> {
+                CompletableFuture<Long> hint = LogHint.readHint(follower.getStore());
+                return follower
+                    .catchUpBeyondGaps(hint)
+                    .thenCompose(caughtUp -> hint.thenCompose(follower::checkTruncation));
+              });
     }
     return windowSize < MAXIMUM_WINDOW_SIZE || isConfirmedWithin(LONG_BACKLOG_PERIOD)
         ? follower.catchUp(windowSize)

@@ -113,6 +113,7 @@ public final class LogFollower {
       recentVersions.addState(next, file.byteCount());
       state = next;
     }
+    log.recordHead(file.getSequence(), loader.getScheduler().getNanoTime());
     var unused = rebaseOnCheckpoint();
   }
 
@@ -163,10 +164,16 @@ public final class LogFollower {
     return runWithRecovery(operation, 0);
   }
 
-  /** Fails if the state is that of a replaced directory; see {@link LogReader#checkUnchanged}. */
+  /** Fails if the state is that of a replaced log; see {@link LogReader#checkUnchanged}. */
   public CompletableFuture<Void> checkStoredHead() {
     TableState current = getState();
-    return log.checkUnchanged(current.getSequence(), current.position().checksum());
+    return log.checkUnchanged(
+        current.getSequence(), current.position().checksum(), loader.getScheduler());
+  }
+
+  /** Fails if the log ends at the state, although it has reached {@code hintedSequence}. */
+  CompletableFuture<Void> checkTruncation(long hintedSequence) {
+    return LogTruncation.checkHead(store, getState(), hintedSequence, loader.getScheduler());
   }
 
   /** Advances to a state that was the head at some moment during this call. */
@@ -216,25 +223,41 @@ public final class LogFollower {
 
   /**
    * Starts to list the keys after {@code foundSequence}, and returns that sequence. A restored hint
-   * may be older than a gap of any length.
+   * may be older than a gap of any length. Distant probes replace a slow or failed listing.
    */
   private long startListing(long foundSequence) {
     CompletableFuture<Void> finished = new CompletableFuture<>();
     listing = finished;
+    CompletableFuture<Boolean> isListed = new CompletableFuture<>();
     Scheduler.Cancellable timer =
-        loader.getScheduler().scheduleTask(OPENING_LISTING_TIMEOUT, () -> finished.complete(null));
+        loader.getScheduler().scheduleTask(OPENING_LISTING_TIMEOUT, () -> isListed.complete(false));
     var unused =
         LogHint.listHighestSequence(store, foundSequence)
-            .thenAccept(sequence -> listedSequence.accumulateAndGet(sequence, Math::max))
+            .thenAccept(this::recordListedSequence)
             .whenComplete(
                 (listed, failure) -> {
                   if (failure != null) {
                     LOGGER.debug("Cannot list the log of {}", store.getLocation(""), failure);
+                  } else {
+                    finished.complete(null);
                   }
                   timer.cancelTask();
-                  finished.complete(null);
+                  isListed.complete(failure == null);
                 });
+    var unusedProbes =
+        isListed
+            .thenCompose(
+                isComplete ->
+                    isComplete
+                        ? completedFuture(null)
+                        : LogSearch.findDistantObject(store, foundSequence)
+                            .thenAccept(this::recordListedSequence))
+            .whenComplete((result, failure) -> finished.complete(null));
     return foundSequence;
+  }
+
+  private void recordListedSequence(long sequence) {
+    listedSequence.accumulateAndGet(sequence, Math::max);
   }
 
   /** The future never fails. A listing that outlasts it still affects {@link #isBehindListing}. */
@@ -419,6 +442,7 @@ public final class LogFollower {
     }
     recentVersions.resetToState(loaded);
     state = loaded;
+    log.recordHead(loaded.getSequence(), loader.getScheduler().getNanoTime());
   }
 
   private CompletableFuture<Void> switchBase(Checkpoint checkpoint) {

@@ -2,7 +2,7 @@ package io.tablelog.core.log;
 
 /** A log object is damaged, missing, inconsistent with its predecessors or in an unknown format. */
 public sealed class CorruptLogException extends RuntimeException
-    permits RedactedLogException, ReplicaGuardException {
+    permits RedactedLogException, ReplicaGuardException, TruncatedLogException {
   private static final long serialVersionUID = 1;
 
   public CorruptLogException(long sequence, String problem) {

@@ -78,6 +78,23 @@ public final class LogPacks {
                         .isPresent());
   }
 
+  /**
+   * Follows the trailers of the packs after {@code knownSequence}, and yields the last one, or
+   * {@code knownSequence} if there is none. The log may lack that sequence.
+   */
+  static CompletableFuture<Long> findPackedSequence(ObjectStore store, long knownSequence) {
+    long nextPackEnd = (knownSequence + 2 * OBJECT_COUNT - 1) / OBJECT_COUNT * OBJECT_COUNT;
+    return store
+        .getObject(getKey(nextPackEnd))
+        .thenCompose(
+            slot -> {
+              long firstSequence = slot.map(object -> readTrailer(object.bytes())).orElse(0L);
+              return firstSequence > knownSequence && firstSequence < Long.MAX_VALUE / 2
+                  ? findPackedSequence(store, firstSequence)
+                  : completedFuture(knownSequence);
+            });
+  }
+
   /** Removes all copies of the objects up to {@code sequence}, and prevents later ones. */
   public static CompletableFuture<Void> clearPacks(ObjectStore store, long sequence) {
     return CompletableFuture.allOf(

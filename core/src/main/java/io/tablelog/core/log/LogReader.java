@@ -6,7 +6,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.storage.ObjectStore;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Map;
@@ -14,6 +16,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -39,12 +42,19 @@ public final class LogReader {
   /** A search keeps smaller objects whole, because its caller may read the last one it passed. */
   private static final int MAX_RETAINED_PROBE_RECORD_COUNT = 64;
 
+  private static final Duration HEAD_CHECK_INTERVAL = Duration.ofSeconds(1);
+
+  /** The store had the head {@code sequence} at the time {@code nanos}. */
+  private record StoredHead(long sequence, long nanos) {}
+
   private final String table;
   private final ObjectStore store;
   private final LogCache cache;
   private final Map<Long, CompletableFuture<LogFile>> runningReads = new ConcurrentHashMap<>();
   private final AtomicReference<Baseline> baseline =
       new AtomicReference<>(Baseline.getDefaultInstance());
+  private final AtomicLong highestFetchedSequence = new AtomicLong();
+  private volatile StoredHead storedHead = new StoredHead(0, 0);
 
   public LogReader(String table, ObjectStore store, LogCache cache) {
     this.table = table;
@@ -84,11 +94,16 @@ public final class LogReader {
   }
 
   /**
-   * Fails if a local directory no longer has the object {@code sequence} with {@code checksum}. A
-   * directory can be replaced under a running process, even by one with the same inode number.
+   * Fails if the store no longer has the head {@code sequence} with {@code checksum}, because the
+   * table was restored or created again under a running process. A bucket is not asked about a head
+   * that it has just shown, so that a busy table pays no request.
    */
-  public CompletableFuture<Void> checkUnchanged(long sequence, long checksum) {
-    if (sequence == 0 || !store.getLocation("").startsWith("/")) {
+  public CompletableFuture<Void> checkUnchanged(long sequence, long checksum, Scheduler scheduler) {
+    StoredHead known = storedHead;
+    if (sequence == 0
+        || (!store.getLocation("").startsWith("/")
+            && known.sequence() >= sequence
+            && scheduler.getNanoTime() - known.nanos() < HEAD_CHECK_INTERVAL.toNanos())) {
       return completedFuture(null);
     }
     return store
@@ -99,10 +114,18 @@ public final class LogReader {
                   || LogFile.decodeBytes(sequence, stored.get().bytes()).checksum() != checksum) {
                 throw new CorruptLogException(
                     sequence,
-                    "is missing or has changed in %s; if the directory was replaced, restart this process"
+                    "is missing or has changed in %s; if the table was restored or replaced, restart this process"
                         .formatted(store.getLocation("")));
               }
+              storedHead = new StoredHead(sequence, scheduler.getNanoTime());
             });
+  }
+
+  /** Records a new head, unless it comes from the cache of an earlier reader. */
+  public void recordHead(long sequence, long nowNanos) {
+    if (sequence > storedHead.sequence() && sequence <= highestFetchedSequence.get()) {
+      storedHead = new StoredHead(sequence, nowNanos);
+    }
   }
 
   /** Forgets all objects that have been read, and their baseline. No read may be in flight. */
@@ -227,6 +250,7 @@ public final class LogReader {
   LogFile addToCache(LogFile file) {
     recordBaseline(file);
     cache.addFile(table, file);
+    highestFetchedSequence.accumulateAndGet(file.getSequence(), Math::max);
     return file;
   }
 

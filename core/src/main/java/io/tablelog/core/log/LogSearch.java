@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.storage.ObjectStore;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +29,8 @@ public final class LogSearch {
 
   /** This many absent keys in a row end the log for a process that opens it. */
   private static final int MIN_ABSENT_COUNT = 4;
+
+  private static final int DISTANT_PROBE_COUNT = 8;
 
   private LogSearch() {}
 
@@ -52,6 +56,36 @@ public final class LogSearch {
                   : findHeadBeyondGaps(
                       log, knownSequence + lastOffset, windowSize * WINDOW_GROWTH_FACTOR);
             });
+  }
+
+  /**
+   * Returns an existing sequence beyond the window after {@code knownSequence}, or 0. It probes at
+   * doubling distances and around the newest pack, so it can miss a short remainder of the log.
+   */
+  public static CompletableFuture<Long> findDistantObject(ObjectStore store, long knownSequence) {
+    CompletableFuture<Long> nearPack =
+        LogPacks.findPackedSequence(store, knownSequence)
+            .thenCompose(
+                packed ->
+                    packed == knownSequence
+                        ? completedFuture(0L)
+                        : findHighest(
+                            store, LongStream.range(packed, packed + 2 * LogPacks.OBJECT_COUNT)));
+    return findHighest(
+            store, LongStream.range(0, DISTANT_PROBE_COUNT).map(i -> knownSequence + (32L << i)))
+        .thenCombine(nearPack.exceptionally(failure -> 0L), Math::max);
+  }
+
+  private static CompletableFuture<Long> findHighest(ObjectStore store, LongStream sequences) {
+    return Futures.collectResults(
+            sequences
+                .mapToObj(
+                    sequence ->
+                        store
+                            .headObject(LogFile.getKey(sequence))
+                            .thenApply(found -> found.isPresent() ? sequence : 0))
+                .toList())
+        .thenApply(Collections::max);
   }
 
   /**

@@ -53,7 +53,9 @@ public final class LogWriter {
         proposed,
         verifyStore()
             .thenCompose(
-                unused -> log.checkUnchanged(body.getSequence() - 1, body.getPreviousChecksum()))
+                unused ->
+                    log.checkUnchanged(
+                        body.getSequence() - 1, body.getPreviousChecksum(), scheduler))
             .thenCompose(unused -> createOrReadBack(proposed, bytes)));
   }
 

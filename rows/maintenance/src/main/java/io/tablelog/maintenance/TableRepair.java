@@ -21,6 +21,7 @@ import io.tablelog.core.log.LogCache;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogHint;
 import io.tablelog.core.log.LogReader;
+import io.tablelog.core.log.ReplicaGuardException;
 import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.part.PartCache;
 import io.tablelog.core.part.PartStore;
@@ -37,6 +38,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Checks a table's log for gaps, writes its hint, and replaces a damaged baseline. It works on a
@@ -48,6 +50,7 @@ public final class TableRepair {
   private static final int CACHE_BYTE_COUNT = 32 << 20;
 
   private final Scheduler scheduler = SystemScheduler.getInstance();
+  private final Catalog catalog;
   private final ObjectStore warehouse;
   private final String name;
   private final ObjectStore store;
@@ -58,6 +61,7 @@ public final class TableRepair {
 
   /** Prepares the repair of the table {@code tableName}, which may have been dropped. */
   public TableRepair(Catalog catalog, String tableName) {
+    this.catalog = catalog;
     this.warehouse = catalog.getObjectStore();
     this.name = catalog.resolveDirectory(tableName);
     this.store =
@@ -87,6 +91,7 @@ public final class TableRepair {
    * @throws TablelogException if damage remains; the message names the remedy
    */
   public RepairResult runRepair() {
+    requireAdminRight();
     try {
       LogObject head = Transfers.awaitResult(log.readFile(checkLog())).body();
       boolean isDamaged = isDamaged(head.getBaseline());
@@ -100,13 +105,46 @@ public final class TableRepair {
     }
   }
 
+  /**
+   * Accepts the loss of the log objects between the last stored one and the hint, which keeps the
+   * table from opening. Returns false, and changes nothing, if the hint is not beyond the log.
+   */
+  public boolean acceptLogTruncation() {
+    long hintedSequence = Transfers.awaitResult(LogHint.readHint(store));
+    long headSequence = Transfers.awaitResult(LogHint.listHighestSequence(store, 0));
+    if (hintedSequence <= headSequence || findReplicaGuard().isPresent()) {
+      return false;
+    }
+    requireAdminRight();
+    Transfers.awaitResult(LogHint.writeHint(store, headSequence));
+    return true;
+  }
+
+  private void requireAdminRight() {
+    Transfers.awaitResult(catalog.getAsync().requireAdminRight(name));
+  }
+
+  private Optional<ReplicaGuardException> findReplicaGuard() {
+    try {
+      var unused = Transfers.awaitResult(log.findFile(1));
+      return Optional.empty();
+    } catch (ReplicaGuardException guard) {
+      return Optional.of(guard);
+    } catch (CorruptLogException damage) {
+      // A checkpoint or the baseline may cover the first object.
+      return Optional.empty();
+    }
+  }
+
   /** Returns the sequence of the last log object. */
   private long checkLog() {
+    Optional<ReplicaGuardException> guard = findReplicaGuard();
+    if (guard.isPresent()) {
+      throw guard.get();
+    }
     long hintedSequence = Transfers.awaitResult(LogHint.readHint(store));
     long headSequence = Transfers.awaitResult(LogHint.listHighestSequence(store, 0));
     if (hintedSequence > headSequence) {
-      // A replica has such a hint, and its first object fails with the remedy.
-      var unused = Transfers.awaitResult(log.findFile(1));
       throw new TablelogException(
           "The log of table %s ends at sequence=%d, but its log_hint names sequence=%d. Restore the later log objects from a backup, or accept their loss by deleting %s"
               .formatted(name, headSequence, hintedSequence, store.getLocation("log_hint")),

@@ -1,5 +1,7 @@
 package io.tablelog.server.rpc;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.protobuf.Message;
 import io.grpc.DecompressorRegistry;
 import io.grpc.InsecureServerCredentials;
@@ -124,7 +126,7 @@ public final class RpcListener {
    * request that declares no capabilities gets empty ones, or the engines would take it for this
    * server's own.
    */
-  public void startServing(RequestGate gate, Consumer<String> follow) {
+  public void startServing(RequestGate gate, Consumer<String> follow, StoreProofWriter proofs) {
     ServerCallHandler<CommitRequest, CommitResponse> commitHandler =
         serveTable(
             gate,
@@ -171,7 +173,13 @@ public final class RpcListener {
                     }))
             .addMethod(
                 TablesGrpc.getPingMethod(),
-                acknowledgeAfter((caller, request) -> gate.getReadiness().checkReady()))
+                acknowledgeWith(
+                    (caller, request) -> {
+                      gate.getReadiness().checkReady();
+                      return request.getRequestsStoreProof()
+                          ? proofs.writeProof()
+                          : completedFuture(Acknowledgement.getDefaultInstance());
+                    }))
             .build());
   }
 
@@ -237,8 +245,17 @@ public final class RpcListener {
             });
   }
 
-  /** These calls are tiny and answered at once. They bypass admission, so busy never looks dead. */
   private <Q> ServerCallHandler<Q, Acknowledgement> acknowledgeAfter(BiConsumer<Caller, Q> action) {
+    return acknowledgeWith(
+        (caller, request) -> {
+          action.accept(caller, request);
+          return completedFuture(Acknowledgement.getDefaultInstance());
+        });
+  }
+
+  /** These calls are tiny. They bypass admission, so busy never looks dead. */
+  private <Q> ServerCallHandler<Q, Acknowledgement> acknowledgeWith(
+      BiFunction<Caller, Q, CompletableFuture<Acknowledgement>> action) {
     return requireCaller(
         caller -> {
           CallTracer tracer = CallTracer.getCurrent();
@@ -249,19 +266,20 @@ public final class RpcListener {
                 }
               });
           return ServerCalls.asyncUnaryCall(
-              (request, response) -> {
-                try {
-                  action.accept(caller, request);
-                  response.onNext(
-                      Acknowledgement.newBuilder()
-                          .setUptimeMs(
-                              TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos))
-                          .build());
-                  response.onCompleted();
-                } catch (ServiceException failure) {
-                  response.onError(Wire.encodeFailure(failure));
-                }
-              });
+              (request, response) ->
+                  Futures.observeOutcome(
+                      Futures.callOperation(() -> action.apply(caller, request)),
+                      answer -> {
+                        response.onNext(
+                            answer.toBuilder()
+                                .setUptimeMs(
+                                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos))
+                                .build());
+                        response.onCompleted();
+                      },
+                      failure ->
+                          response.onError(
+                              Wire.encodeFailure(ServiceException.translateFailure(failure)))));
         });
   }
 

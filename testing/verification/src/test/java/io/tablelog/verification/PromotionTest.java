@@ -3,6 +3,8 @@ package io.tablelog.verification;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Suppliers;
+import com.google.common.reflect.Reflection;
 import io.tablelog.client.Append;
 import io.tablelog.client.Backup;
 import io.tablelog.client.Catalog;
@@ -13,9 +15,12 @@ import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.storage.MemoryObjectStore;
+import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +77,54 @@ class PromotionTest {
     long version = ReplicaPromotion.findReplica(target, "t").promoteAfterFence(source);
 
     assertThat(appendFile(target.loadTable("t"))).isEqualTo(version + 1);
+  }
+
+  @Test
+  void refusesTheFenceAfterAnImportThatTheReplicaLacks() {
+    copyTable();
+    DataFile file =
+        DataFile.builder().setPath("/lake/0.parquet").setByteCount(1).setRowCount(1).build();
+
+    assertThatThrownBy(
+            () -> promoteAfterConcurrentCommit(() -> table.importFiles("/lake", List.of(file))))
+        .hasMessageContaining("imported file");
+
+    assertThat(appendFile(table)).isEqualTo(3);
+  }
+
+  @Test
+  void acceptsTheFenceAfterAnAppendOrACheckedRename() {
+    copyTable();
+
+    promoteAfterConcurrentCommit(
+        () -> {
+          assertThat(appendFile(table)).isEqualTo(2);
+          source.renameTable("t", "renamed");
+        });
+
+    assertThat(target.loadTable("renamed").getSnapshot().getFileCount()).isEqualTo(1);
+  }
+
+  /** Runs {@code commit} after the promotion's first copy, when it claims the table's name. */
+  private void promoteAfterConcurrentCommit(Runnable commit) {
+    Supplier<CompletableFuture<Void>> committed =
+        Suppliers.memoize(
+            () -> CompletableFuture.runAsync(commit, task -> new Thread(task).start()));
+    ObjectStore warehouse = target.getObjectStore();
+    ObjectStore store =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                method.getName().equals("createIfAbsent")
+                        && arguments[0] instanceof String key
+                        && key.startsWith("catalog.log/")
+                    ? committed
+                        .get()
+                        .thenCompose(unused -> warehouse.createIfAbsent(key, (byte[]) arguments[1]))
+                    : method.invoke(warehouse, arguments));
+    try (Catalog promoter = Catalog.builder().setObjectStore(store).build()) {
+      ReplicaPromotion.findReplica(promoter, "t").promoteAfterFence(source);
+    }
   }
 
   private static Catalog openCatalog() {

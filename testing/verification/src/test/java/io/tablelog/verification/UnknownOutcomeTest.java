@@ -58,6 +58,8 @@ class UnknownOutcomeTest extends ScenarioTest {
 
     // The retries within this call read the log key and find it absent.
     assertFailure(append.append().commitBatchAsync(BATCH), CommitOutcomeUnknownException.class);
+    // The engine's last attempt outlasts the call, and must not land once delivery is normal.
+    loop.advanceTime(Duration.ofMinutes(1));
     assertThat(loop.awaitResult(writer.table.findBatch(BATCH))).isEmpty();
     storage.deliveryPolicy = request -> Delivery.NORMAL;
     if (landsBeforeRetry) {
