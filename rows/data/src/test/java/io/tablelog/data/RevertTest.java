@@ -100,6 +100,33 @@ final class RevertTest extends WarehouseTest {
   }
 
   @Test
+  void readsOnlyTheVectorOfAFileThatLosesOtherRowsConcurrently() {
+    appendRows(table, createRow(4, 0));
+    compactFiles();
+    String path =
+        Iterables.getOnlyElement(table.getSnapshot().scanFiles(Predicates.alwaysTrue())).getPath();
+    ObjectStore store = table.getObjectStore();
+    byte[] content = store.getObject(path).join().orElseThrow().bytes();
+    revertAfter(
+        3,
+        () -> {
+          engine.deleteRows(table, "id = 2").commitWithoutBatchId();
+          store.deleteObjects(List.of(path)).join();
+        });
+    store.putObject(path, content).join();
+    assertThat(readTable()).containsExactly("1|0", "3|0");
+  }
+
+  @Test
+  void refusesRowThatIsDeletedConcurrentlyFromTheSameFile() {
+    appendRows(table, createRow(4, 0));
+    compactFiles();
+    assertThatThrownBy(
+            () -> revertAfter(3, () -> engine.deleteRows(table, "id = 4").commitWithoutBatchId()))
+        .hasMessageContaining("changed or deleted 1 of the 1 rows");
+  }
+
+  @Test
   void refusesRowThatChangesConcurrently() {
     long version = updateRow(1, 5);
     assertThatThrownBy(() -> revertAfter(version, () -> updateRow(1, 5)))

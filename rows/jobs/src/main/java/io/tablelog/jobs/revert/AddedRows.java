@@ -11,8 +11,11 @@ import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.format.RowLineage;
 import io.tablelog.parquet.read.DataFileReader;
 import io.tablelog.parquet.read.TableReader;
+import io.tablelog.parquet.store.Transfers;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,11 +92,10 @@ final class AddedRows {
 
   /**
    * Returns the live positions of the unchanged rows, in the files of the last applied commit. It
-   * reads only the files that have changed since the previous call.
+   * reads only the files that are new since the previous call, and the vectors that have changed.
    */
   Map<DataFile, RoaringBitmap> findPositions() {
-    Map<DataFile, RoaringBitmap> found = new LinkedHashMap<>(positionsByFile);
-    found.keySet().removeIf(file -> !file.equals(candidatesByPath.get(file.getPhysicalPath())));
+    Map<DataFile, RoaringBitmap> found = updateKnownPositions();
     List<DataFile> unread =
         candidatesByPath.values().stream().filter(file -> !found.containsKey(file)).toList();
     reader
@@ -109,6 +111,30 @@ final class AddedRows {
             });
     positionsByFile = found;
     return found;
+  }
+
+  /** Without a restore, a file's vector only grows, so its rows need not be read again. */
+  private Map<DataFile, RoaringBitmap> updateKnownPositions() {
+    Map<DataFile, RoaringBitmap> known = new LinkedHashMap<>();
+    List<DataFile> changedFiles = new ArrayList<>();
+    positionsByFile.forEach(
+        (file, positions) -> {
+          DataFile current = candidatesByPath.get(file.getPhysicalPath());
+          if (current != null
+              && current.getAttributes().firstRowId().equals(file.getAttributes().firstRowId())) {
+            known.put(current, positions);
+            if (!current.equals(file)) {
+              changedFiles.add(current);
+            }
+          }
+        });
+    Iterator<RoaringBitmap> vectors =
+        Transfers.awaitResult(reader.getVectorReader().readVectors(changedFiles)).iterator();
+    for (DataFile file : changedFiles) {
+      known.merge(
+          file, vectors.next(), (positions, deleted) -> RoaringBitmap.andNot(positions, deleted));
+    }
+    return known;
   }
 
   private RoaringBitmap selectRows(DataFileReader file) {

@@ -3,6 +3,7 @@ package io.tablelog.jobs.revert;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.tablelog.client.BatchId;
@@ -25,6 +26,7 @@ import io.tablelog.jobs.feed.ChangeFeed;
 import io.tablelog.jobs.feed.ChangeSplit;
 import io.tablelog.jobs.feed.ChangeSplitReader;
 import io.tablelog.jobs.feed.ChangeType;
+import io.tablelog.jobs.rewrite.ContendedCommit;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.format.RowLineage;
@@ -198,22 +200,31 @@ public final class RevertJob extends TableJob {
     }
     RowRemovals removals = new RowRemovals(table, transaction, reader, options);
     long examinedVersion = transaction.getSnapshot().getVersion();
-    for (int roundCount = 1; ; roundCount++) {
+    ContendedCommit contention =
+        ContendedCommit.createForStatement(transaction, RedoPolicy.DEFAULT);
+    contention.delayGroups();
+    Stopwatch roundTime = Stopwatch.createStarted();
+    int conflictCount = 0;
+    while (true) {
       long readVersion = transaction.getSnapshot().getVersion();
       removals.setPositions(findRows(addedRows, examinedVersion, readVersion));
       examinedVersion = readVersion;
+      contention.recordRound(roundTime.elapsed());
       try {
-        return transaction.commitBatch(batch);
+        return contention.commitInTurn(() -> transaction.commitBatch(batch));
       } catch (CommitConflictException conflict) {
-        if (roundCount == MAX_ROUND_COUNT) {
+        if (!contention.isQueued() && ++conflictCount == MAX_ROUND_COUNT) {
           throw conflict;
         }
       }
+      roundTime.reset().start();
       // The second round catches up with what the first, long one missed.
-      if (roundCount > 1 && readsWholeTable) {
-        transaction.reserveRows(Predicates.alwaysTrue(), RedoPolicy.DEFAULT.reservation());
-      } else if (roundCount > 1) {
-        transaction.reserveRewrites(Predicates.alwaysTrue(), RedoPolicy.DEFAULT.reservation());
+      if (conflictCount > 1 && !contention.isQueued()) {
+        if (readsWholeTable) {
+          transaction.reserveRows(Predicates.alwaysTrue(), RedoPolicy.DEFAULT.reservation());
+        } else {
+          contention.requestTurn();
+        }
       }
       var unusedChanges = transaction.advanceReadVersion();
       Optional<Committed> duplicate = transaction.findDuplicate(batch);
