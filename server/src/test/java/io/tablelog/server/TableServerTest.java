@@ -221,6 +221,26 @@ class TableServerTest extends ServerFixture {
   }
 
   @Test
+  void countsAHoldAsCommittedIfTheLastRequestAsksForNone() throws IOException {
+    TableServer server = startServer(configureServer());
+    Table table = openClient(server).createTable(TABLE, DEFINITION);
+    try (Transaction transaction = table.beginTransaction()) {
+      transaction.recordRead(Predicates.alwaysTrue());
+      transaction.requestHold(Duration.ofMinutes(2));
+      transaction.getAsync().setMinHold(Duration.ofMinutes(2));
+      writeFile(table, transaction);
+      appendBatch(table, "writer", 1);
+      assertThatThrownBy(transaction::commitWithoutBatchId)
+          .isInstanceOf(CommitConflictException.class);
+      assertThat(transaction.advanceReadVersion()).hasSize(1);
+      transaction.requestHold(Duration.ZERO);
+      transaction.commitWithoutBatchId();
+    }
+    assertThat(fetchPath(server, "/metrics").body())
+        .contains("tablelog_hold_duration_seconds_count{outcome=\"committed\"} 1");
+  }
+
+  @Test
   void refusesKeysOutsideTheTable() throws IOException {
     TableServer server = startServer(configureServer());
     openClient(server).createTable(TABLE, DEFINITION);

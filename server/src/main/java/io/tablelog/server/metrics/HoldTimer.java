@@ -40,7 +40,7 @@ final class HoldTimer {
     RenewLease renewal = request.getRecord().getRenewLease();
     if (renewal.hasReservation() && response.hasAccepted()) {
       endHold(new Holder(request.getTable(), renewal.getLeaseId()), Outcome.RELEASED);
-    } else if (request.hasHold()) {
+    } else if (request.getRecord().getEntry().getData().getTransactionLeaseId() != 0) {
       Holder holder =
           new Holder(
               request.getTable(), request.getRecord().getEntry().getData().getTransactionLeaseId());
