@@ -70,10 +70,15 @@ final class GroupChanges {
         hasSequenceColumn ? MarkerWriter.matchDigestFiles(definition) : Predicates.alwaysFalse());
   }
 
-  /** Returns the check for a commit of changes that were applied under {@code definition}. */
+  /**
+   * Returns the check for a commit of changes that were applied under {@code definition}. No hold
+   * delays an alteration, so it accepts those that the result does not depend on.
+   */
   static DefinitionCheck requireDefinition(TableDefinition definition) {
     return current ->
-        current.equals(definition)
+        current.getSchema().equals(definition.getSchema())
+                && current.findPrimaryKey().equals(definition.findPrimaryKey())
+                && current.getPartitioning().specs().contains(definition.getPartitionSpec())
             ? Optional.empty()
             : Optional.of("The changes were applied under an earlier definition");
   }

@@ -30,6 +30,9 @@ final class GroupCommit implements AutoCloseable {
   private static final int MAX_ROUND_COUNT = 100;
   private static final Duration MAX_HOLD = Duration.ofSeconds(30);
 
+  /** Beside constant writers, a round this long is not repeated without a hold or a turn. */
+  private static final Duration LONG_ROUND = Duration.ofSeconds(1);
+
   /** A group fails after this many consecutive conflicts in its turn that no hold could prevent. */
   private static final int MAX_OVERLONG_ROUND_COUNT = 3;
 
@@ -124,7 +127,9 @@ final class GroupCommit implements AutoCloseable {
       contention.setPredicate(current.keyPredicate);
       contention.recordRound(roundDuration);
       // One conflict is usually with a job that has just used the table's hold.
-      if (roundCount > 1) {
+      boolean expectsConflict =
+          interleaving.isWriteExpected() && roundDuration.compareTo(LONG_ROUND) > 0;
+      if (roundCount > 1 || expectsConflict) {
         contention.requestHold(/* isShrinking= */ false);
       }
       try {
@@ -144,6 +149,9 @@ final class GroupCommit implements AutoCloseable {
             .forEach(
                 (index, failure) -> members.get(index).outcome().completeExceptionally(failure));
         if (!transaction.isHolding()) {
+          if (expectsConflict) {
+            contention.requestTurn();
+          }
           // The remaining members need a round anyway, which should not start out of date.
           restartReads(0);
         }
@@ -157,11 +165,14 @@ final class GroupCommit implements AutoCloseable {
             contention.isWaiting(),
             conflict.getMessage());
         checkCanFinish(conflict, roundDuration);
-        if (++roundCount > 2 && !transaction.isHolding()) {
+        if ((++roundCount > 2 || expectsConflict) && !transaction.isHolding()) {
           contention.requestTurn();
         }
         stopwatch.reset().start();
-        if (roundCount <= 3 && !transaction.isHolding() && contention.getIdleTime().isZero()) {
+        if (roundCount <= 3
+            && !expectsConflict
+            && !transaction.isHolding()
+            && contention.getIdleTime().isZero()) {
           // Confirming the head would cost a request to the store.
           restartReads(conflict.getConflictingVersion());
         } else {

@@ -391,6 +391,22 @@ final class SequencerTest {
   }
 
   @Test
+  void commitsInOneRoundBesideChangesOfPropertiesAndPartitioning() {
+    createTable(null, "tag");
+    try (Sequencer sequencer = createSequencer(table)) {
+      CompletableFuture<JobResult> paused =
+          store.pauseAtUpload(() -> submitChange(sequencer, addUpsert(1, "a")));
+      table.alterTable(SchemaChange.setProperty("note", "changed"));
+      table.alterTable(SchemaChange.setPartitioning("bucket(4, id)"));
+      store.resumeUploads();
+
+      assertThat(paused.join().roundCount()).isOne();
+      submitChange(sequencer, addUpsert(1, "b")).join();
+    }
+    assertThat(readTags(1)).containsExactly("b");
+  }
+
+  @Test
   void judgesABatchByThePartitioningOfTheHead() {
     createTable(null, "truncate(1000, seen)");
     for (int id = 0; id < 5; id++) {

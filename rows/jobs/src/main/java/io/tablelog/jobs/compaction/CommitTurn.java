@@ -24,7 +24,7 @@ final class CommitTurn {
   private static final int MAX_LOST_HOLD_COUNT = 2;
   private static final Duration MAX_UNRESERVED_TIME = Duration.ofSeconds(15);
 
-  /** Doubles with each reservation, until it outlasts the older reservations of statements. */
+  /** The timeout of a turn, and the time until it is extended, which then doubles. */
   private static final Duration FIRST_RESERVATION = Duration.ofSeconds(10);
 
   private final Transaction transaction;
@@ -62,7 +62,9 @@ final class CommitTurn {
       return Transfers.awaitResult(commit).version();
     } catch (CommitConflictException conflict) {
       boolean hasReserved = !nextReservation.equals(FIRST_RESERVATION);
-      if (++refusalCount >= MAX_UNRESERVED_REFUSAL_COUNT
+      // Behind a queue of statements, the uncompacted files would lengthen each one's catch-up.
+      boolean isQueued = transaction.getAsync().getEarlierReservationCount() > 0;
+      if ((++refusalCount >= MAX_UNRESERVED_REFUSAL_COUNT || isQueued)
           && !hasReserved
           && !usesHolds()
           && !transaction.isHolding()) {
@@ -84,9 +86,11 @@ final class CommitTurn {
       Transfers.awaitResult(
           transaction
               .getAsync()
-              .reserveRewrites(
+              // It must outlast the next extension, which then keeps its position.
+              .takeTurn(
                   partitions,
-                  duration,
+                  nextReservation,
+                  FIRST_RESERVATION,
                   /* delaysGroups= */ !usesHolds() || !duration.equals(FIRST_RESERVATION)));
     } catch (LeaseClosedException ignored) {
       // The pending commit may have closed the lease. Its own outcome decides.

@@ -111,7 +111,8 @@ public final class ContendedCommit {
     boolean isShort = lastRoundDuration.compareTo(shortRound) <= 0;
     // Prefetching and hedged requests make a round in a hold somewhat faster.
     boolean mayFit = lastRoundDuration.multipliedBy(2).dividedBy(3).compareTo(maxHold) <= 0;
-    transaction.requestHold(mayFit && (isShort || !isShrinking) ? maxHold : Duration.ZERO);
+    boolean requestsHold = transaction.isHolding() || (mayFit && (isShort || !isShrinking));
+    transaction.requestHold(requestsHold ? maxHold : Duration.ZERO);
     int roundCount = HOLD_ROUND_COUNT + transaction.getLostHoldCount();
     transaction
         .getAsync()
@@ -228,10 +229,13 @@ public final class ContendedCommit {
     return !transaction.getAsync().getRemainingTurnTime().isZero();
   }
 
+  /** The work that a turn must cover grows with the time that the transaction has waited. */
   private Duration getTurnDuration() {
-    Duration first = Comparators.max(FIRST_TURN_DURATION, maxHold);
+    Duration minDuration =
+        Comparators.max(FIRST_TURN_DURATION, maxHold)
+            .multipliedBy(1L << Math.min(expiredTurnCount, 2));
     return Comparators.min(
-        TableService.MAX_RESERVATION, first.multipliedBy(1L << Math.min(expiredTurnCount, 2)));
+        TableService.MAX_RESERVATION, Comparators.max(minDuration, idleTime.elapsed()));
   }
 
   /** Short rounds would otherwise exhaust a statement's limit while a long hold is repaid. */
