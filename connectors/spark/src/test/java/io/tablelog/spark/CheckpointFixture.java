@@ -12,8 +12,8 @@ import org.apache.spark.sql.streaming.Trigger;
 
 /**
  * The streams of {@code fixtures/checkpoints-N.zip}. Each archive is the directory that {@link
- * #main} writes on the connector of release N (667468c, 9b1592aa and 6a28fa52), without Hadoop's
- * checksums. The first one lacks the sink {@code seeded}.
+ * #main} writes on the connector of release N (667468c, 9b1592aa, 6a28fa52 and 0b923a3e), without
+ * Hadoop's checksums. The first one lacks the sink {@code seeded}.
  */
 record CheckpointFixture(SparkSession spark, Path directory) {
   /** Each is the name of a sink table and of its checkpoint. */

@@ -60,7 +60,11 @@ class StoredCheckpointTest extends SparkFixture {
     "3, default_id, 1",
     "3, named, 0",
     "3, each_batch, 1",
-    "3, seeded, 1"
+    "3, seeded, 1",
+    "4, default_id, 1",
+    "4, named, 0",
+    "4, each_batch, 1",
+    "4, seeded, 1"
   })
   void resumesOnlyOriginalCheckpointOfLaterReleases(int releaseNumber, String sink, int lastEpoch)
       throws Exception {
@@ -197,7 +201,7 @@ class StoredCheckpointTest extends SparkFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void keepsTheWriterIdOfAResumedCheckpoint(int releaseNumber) throws Exception {
     CheckpointFixture streams = extractFixture(releaseNumber);
     runSql("INSERT INTO input VALUES (4, 'a')");
