@@ -9,4 +9,4 @@
 **Fix.** Every attempt of micro-batch 0 chooses the same generation, and the file is created only if it is absent. If a paused driver stores a former id, the
 next run follows the fences in the table.
 
-**Test.** `StreamWriterIdTest.generatesTheSameWriterIdInEveryAttemptOfTheFirstMicroBatch` and `continuesAfterPausedDriverStoredFormerWriterId`.
+**Test.** `StreamWriterIdTest.usesTheSameWriterIdInEveryAttemptOfTheFirstMicroBatch` and `continuesAfterPausedDriverStoredFormerWriterId`. [One default stream](stream-identity.md) has replaced the generations.

@@ -10,4 +10,4 @@
 
 **Cost.** A new checkpoint after a restore makes a binary search of each generation's batches.
 
-**Test.** `StreamWriterIdTest.refusesNewCheckpointAfterRestoreToRowsOfEarlierCheckpoint` and `refusesNewCheckpointIfRestoresLeftAnyMicroBatch`.
+**Test.** [One default stream](stream-identity.md) has replaced the generations: a new checkpoint needs a `writer-id` even for an empty table. See `StreamWriterIdTest.requiresAWriterIdToReloadAnEmptyTable`.

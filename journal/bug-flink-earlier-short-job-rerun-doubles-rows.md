@@ -5,4 +5,4 @@
 - **Cause:** A writer with a single final batch was taken for a job in batch mode.
 - **Fix:** Every unregistered writer of an earlier release counts, because the two histories are equal.
 - **Cost:** On a table that a batch job of an earlier release wrote without `writer-id`, new jobs with checkpoints need one.
-- **Test:** `RerunTest.refusesAStartWithoutStateAfterASingleCommitOfTheSecondRelease`.
+- **Test:** `DefaultStreamTest.refusesANewStreamAfterBatchZeroOfADefaultId`, since [one default stream](stream-identity.md) has replaced the registration.

@@ -5,4 +5,4 @@
 - **Cause:** Each attempt without state required an empty table again.
 - **Fix:** The empty batch of such a start has the run's id, and later attempts of that run skip the checks.
 - **Cost:** None.
-- **Test:** `RerunTest.acceptsAFailoverOfAReloadAfterAnotherWriterHasAppended`.
+- **Test:** [One default stream](stream-identity.md) has replaced this mechanism: a reload after a restore needs a `writer-id`. See `RerunTest.requiresAWriterIdToReloadARestoredTable` and `acceptsAFailoverAndAResubmissionBeforeTheFirstCheckpoint`.

@@ -5,4 +5,4 @@
 - **Cause:** The commit was an append, whose shared lease is renewed until the catalog closes. `change writer id` was one too.
 - **Fix:** Both are transactions that read nothing, whose lease ends with them.
 - **Cost:** Each such commit opens its own lease.
-- **Test:** `RerunTest.keepsNoLeaseOfTheCommitThatRegistersAJob`.
+- **Test:** Its test was removed with the commit `register job`, which [one default stream](stream-identity.md) has made unnecessary.

@@ -10,5 +10,4 @@
 - **Cost:** Up to three lookups or listings of writer ids for each such source at a start without state, and one empty commit for `VALUES` beside other sources. A job that reads such a source alone
   and one that reads it with others each need a `writer-id` (`flink-join-with-loaded-source-refused`).
 - **Limits:** The listing needs servers of this release. The id of a single-source job that ran before 1e0ee10c has no source hash, so its rerun with a second source still doubles the rows.
-- **Test:** `SqlTest.refusesARerunThatGainsASecondSource`, `refusesARerunThatLosesItsSecondSource` and `acceptsOtherValuesAndOtherSourcesWithTheSameValues`, and
-  `RerunTest.recognizesTheSourceOfAResumedJobAfterItHasGainedAnother`.
+- **Test:** [One default stream](stream-identity.md) has replaced the fingerprints and their tests: every further start without state needs a `writer-id`. See `SqlTest.refusesARerunThatGainsASecondSource` and `refusesARerunThatLosesItsSecondSource`.

@@ -6,7 +6,7 @@
 - **Cause:** Any `LatestOffsetsInitializer` in an unbounded source counted as its starting offsets, and any in a bounded one as its stopping offsets.
 - **Fix:** The sink reads the source's field `startingOffsetsInitializer`. A connector without that field is compared by its topics.
 - **Cost:** A recurring job from a group's offsets with `setUnbounded(latest())` needs a new `writer-id` for each run (`flink-kafka-group-offsets-second-run-refused`).
-- **Test:** `RerunTest.derivesAWriterIdUnlessASourceStartsAtTheLatestOffsets`, with a stub. Both cases also ran against the broker, with Flink 2.3.0 and connector 5.0.0, and with 1.20.3 and 3.4.0.
+- **Test:** [One default stream](stream-identity.md) has replaced the fingerprints and their tests: every further start without state needs a `writer-id`. See `RerunTest.requiresAWriterIdForEveryFurtherStartWithoutState`. At the time, both cases also ran against the broker, with Flink 2.3.0 and connector 5.0.0, and with 1.20.3 and 3.4.0.
 
 ## Other results with the broker
 

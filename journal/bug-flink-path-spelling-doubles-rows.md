@@ -5,4 +5,4 @@
 - **Cause:** The fingerprint had the URI as written.
 - **Fix:** It omits the scheme. Relative paths, links and default authorities are still compared as written.
 - **Cost:** Equal bucket and directory names in two kinds of store count as one source.
-- **Test:** `RerunTest.recognizesAPathWithAScheme`.
+- **Test:** [One default stream](stream-identity.md) has replaced the fingerprints and their tests: every further start without state needs a `writer-id`. See `RerunTest.requiresAWriterIdForEveryFurtherStartWithoutState`.

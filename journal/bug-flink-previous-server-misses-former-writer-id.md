@@ -5,4 +5,4 @@
 - **Cause:** That commit added the source's hash to the writer id. The former id was sought with `listWriterIds`, which is empty on such a server.
 - **Fix:** A fingerprint keeps complete hashes apart from prefixes. The writer ids and aliases of the former are read with `findLastBatch`, which that server has.
 - **Cost:** At a start without state, two lookups replace each such listing.
-- **Test:** `RerunTest.findsAWriterIdWithoutASourceHashByExactLookup`, which omits the prefixes instead of starting an earlier server.
+- **Test:** [One default stream](stream-identity.md) has replaced the fingerprints and their tests: every further start without state needs a `writer-id`. See `RerunTest.requiresAWriterIdForEveryFurtherStartWithoutState`.

@@ -5,4 +5,4 @@
 - **Cause:** The aliases of the remaining source were sought with `listWriterIds`, which is empty on such a server.
 - **Fix:** They are read by their exact id, as in `flink-previous-server-misses-former-writer-id`, at the same cost.
 - **Limits:** If the first run was the pruned one, or the common source is `VALUES`, only a prefix of the id is known. Those reruns are recognized only by servers of this release, or in direct mode.
-- **Test:** `RerunTest.findsAJobWithASecondSourceByExactLookup`.
+- **Test:** [One default stream](stream-identity.md) has replaced the fingerprints and their tests: every further start without state needs a `writer-id`. See `RerunTest.requiresAWriterIdForEveryFurtherStartWithoutState`.

@@ -7,4 +7,4 @@
 - **Fix:** Unless its source is `VALUES`, such a job commits an empty batch under its id when it starts without state. The later job finds that id, and ends it.
 - **Cost:** One more version for each job with checkpoints, without `writer-id`, and with one source other than files, Kafka or `VALUES`.
 - **Limits:** A job that reads only `VALUES` has no record until it commits. A job's lookups and its empty commits are not atomic, so the two jobs can miss each other if they start at the same moment. The later job needs a server of this release, or direct mode.
-- **Test:** `RerunTest.endsASingleSourceJobThatHasNotCommitted`. `refusesAStartWithoutStateUntilARestoreHasUndoneEveryBatch` now counts the empty batch in its first run too.
+- **Test:** [One default stream](stream-identity.md) has replaced the fingerprints and their tests: every further start without state needs a `writer-id`. See `RerunTest.letsOnlyOneOfTwoConcurrentStartsCommit`.

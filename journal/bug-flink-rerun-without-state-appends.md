@@ -10,8 +10,8 @@
   `INSERT ... VALUES`, whose row is in an operator, and the jobs of the connector fault test, which tag one source with their names.
   A job that commits once appends in each run, as Spark's `INSERT` does. Nothing tells its rerun from a second, equal statement.
   A job with a socket or with Kafka from its latest offsets reads its other sources again. They may be the side input of a join, which each start has to read.
-- **Failed attempts:** A build compared every source alone, and gave fingerprints to jobs without checkpoints. It refused the changed job, but also a job that maps the same generator to other ids
-  (`RerunTest.refusesAStartWithoutStateUntilARestoreHasUndoneEveryBatch`). Both differ from the first job only in one captured constant, so no comparison of jobs can separate them.
+- **Failed attempts:** A build compared every source alone, and gave fingerprints to jobs without checkpoints. It refused the changed job, but also a job that maps the same generator to other ids.
+  Both differ from the first job only in one captured constant, so no comparison of jobs can separate them.
   It also refused a second, equal `INSERT` (`SqlTest.appendsEachStatementWithoutCheckpoints`), and a failover after the commit.
 - **Fix:** A table has [one default stream](stream-identity.md), and jobs are no longer compared. The table property `require-batch-id` refuses a job that commits once without a writer id.
 - **Test:** `RerunTest.requiresAWriterIdForEveryFurtherStartWithoutState`.

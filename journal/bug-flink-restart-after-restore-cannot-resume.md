@@ -5,4 +5,4 @@
 - **Cause:** It continued the former run's numbers, so that run's undone batch looked like its own predecessor.
 - **Fix:** Such a start first commits an empty batch, which is its predecessor.
 - **Cost:** One empty version.
-- **Test:** `RerunTest.acceptsTheStateOfARunThatStartedAfterARestore`.
+- **Test:** [One default stream](stream-identity.md) has replaced this mechanism: a reload after a restore needs a `writer-id`. See `RerunTest.requiresAWriterIdToReloadARestoredTable`.

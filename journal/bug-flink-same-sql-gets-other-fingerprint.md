@@ -7,4 +7,4 @@
 - **Fix:** Each operator is serialized alone, with one instance for equal strings. A file source is named by its paths without partition directories, and a job records the
   range of those. A start without state is refused if its range overlaps a recorded one, so loads of different days still run.
 - **Cost:** One empty commit for each range. Disjoint sets of partitions whose ranges overlap need a `writer-id`.
-- **Test:** `SqlTest.refusesABlindRerunAtAnotherParallelism` and `RerunTest.recognizesAFileSourceWithAnotherPartition`.
+- **Test:** [One default stream](stream-identity.md) has replaced the fingerprints and their tests: every further start without state needs a `writer-id`. See `SqlTest.refusesABlindRerunAtAnotherParallelism`.

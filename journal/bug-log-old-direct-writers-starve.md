@@ -11,4 +11,4 @@ and a maximum of 23 s. Each figure is one run, on three to eight cores. Every ac
 
 **Cost.** One GET for eight objects of a busy table of version 1. While old writers ask, the server pauses for up to a quarter of its time.
 
-**Test.** `YieldRequestTest`.
+**Test.** None. Commit cec33c90 removed the pauses and their test, so writers of the first release [must commit through servers](../docs/reference/upgrading.md#while-clients-are-old).

@@ -12,4 +12,4 @@ lists by their rows, JDBC inputs by their tables and RDDs by their paths. It too
 
 **Cost.** The second of two such streams needs a `writer-id`.
 
-**Test.** `StreamWriterIdTest.requiresWriterIdForAnotherStaticInputOfTheSameSource`.
+**Test.** [One default stream](stream-identity.md) has replaced the fingerprints and their tests: every further start without state needs a `writer-id`. See `StreamWriterIdTest.keepsTheWriterIdOfASecondQueryInItsCheckpoint`.

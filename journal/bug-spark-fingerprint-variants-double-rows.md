@@ -10,5 +10,4 @@
   Their exact hash is still looked up, because a server of that release lists no writers.
 - **Cost:** A second query on one source and table needs a `writer-id` unless the value of a constant column differs. After a table was emptied, a new checkpoint ends all
   queries on its source, which continue with a new `writer-id`. Each further source takes one empty commit.
-- **Test:** `StreamWriterIdTest.refusesNewCheckpointAfterAnEditWithoutInput`, `refusesNewCheckpointAfterAJoinInputGainedAColumnOfTheOther`, `comparesEachStreamingSourceSeparately`, and
-  `StoredCheckpointTest.refusesNewCheckpointOfAnEditedQueryOfTheSecondRelease`.
+- **Test:** [One default stream](stream-identity.md) has replaced the fingerprints and their tests: every further start without state needs a `writer-id`. See `StreamWriterIdTest.refusesEveryFurtherCheckpointWithoutAWriterId` and `StoredCheckpointTest.refusesNewCheckpointOfAnEditedQueryOfTheSecondRelease`.

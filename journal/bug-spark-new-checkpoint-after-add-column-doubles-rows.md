@@ -6,4 +6,4 @@
 - **Fix:** It [hashes only the streaming sources and constant columns](bug-spark-fingerprint-variants-double-rows.md). The first fix hashed the columns that each operator examined,
   which failed for an operator on all columns, such as `dropDuplicates()`.
 - **Cost:** As in that file.
-- **Test:** `StreamWriterIdTest.refusesNewCheckpointAfterItsInputsHaveGrown` and `refusesNewCheckpointOfADeduplicationAfterAddColumn`.
+- **Test:** [One default stream](stream-identity.md) has replaced the fingerprints and their tests: every further start without state needs a `writer-id`. See `StreamWriterIdTest.refusesEveryFurtherCheckpointWithoutAWriterId`.

@@ -13,4 +13,4 @@ may have rows. Searching the history was rejected, because it has tens of millio
 **Cost.** Up to two empty commits for each such query, and one for each new query that does not repeat its input. A table with a retired, unregistered writer needs a
 `writer-id` for each new query. A server of an earlier release lists no writers, so the check passes there.
 
-**Test.** `StoredCheckpointTest.refusesNewCheckpointOfQueryThatStoredNoFingerprint` and `storesFingerprintOfResumedCheckpoint`.
+**Test.** [One default stream](stream-identity.md) has replaced the fingerprints and their tests: every further start without state needs a `writer-id`. See `StoredCheckpointTest.refusesNewCheckpointAfterAQueryOfTheFirstRelease` and `keepsTheWriterIdOfAResumedCheckpoint`.

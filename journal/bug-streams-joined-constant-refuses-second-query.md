@@ -5,4 +5,4 @@
 - **Cause:** A source got only the constants of its ancestors, matched by name.
 - **Fix:** Constants follow their columns through aliases and unions, and a join adds those that its other side puts into every row.
 - **Cost:** None.
-- **Test:** `StreamWriterIdTest.followsAConstantThroughAJoinAndARename`.
+- **Test:** [One default stream](stream-identity.md) has replaced the fingerprints and their tests: every further start without state needs a `writer-id`. See `StreamWriterIdTest.keepsTheWriterIdOfASecondQueryInItsCheckpoint`.

@@ -10,4 +10,4 @@ run another one.
 **Fix.** Method calls are hashed by name and arguments, seeds as zero, and static inputs by their paths or values. Tables store the earlier fingerprints, so the
 form with the name and seeds is looked up too.
 
-**Test.** `StreamWriterIdTest`, and `StoredCheckpointTest.resumesOnlyOriginalCheckpointOfSecondRelease` for stored fingerprints.
+**Test.** [One default stream](stream-identity.md) has replaced the fingerprints and their tests: every further start without state needs a `writer-id`. See `StreamWriterIdTest.refusesEveryFurtherCheckpointWithoutAWriterId` and `StoredCheckpointTest.resumesOnlyOriginalCheckpointOfLaterReleases`.
