@@ -1,6 +1,7 @@
 package io.tablelog.promisecheck;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Comparators;
 import io.tablelog.client.Backup;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
@@ -16,6 +17,8 @@ import io.tablelog.promisecheck.history.KeyedRequest.CreateKeyedTable;
 import io.tablelog.promisecheck.history.KeyedRequest.Replica;
 import io.tablelog.promisecheck.history.LogEntry;
 import io.tablelog.promisecheck.history.Recorder;
+import io.tablelog.promisecheck.history.Request.RunTask;
+import io.tablelog.promisecheck.history.Request.Task;
 import io.tablelog.promisecheck.history.Response;
 import io.tablelog.promisecheck.history.RunSummary;
 import io.tablelog.promisecheck.workload.Conversions;
@@ -26,15 +29,19 @@ import io.tablelog.promisecheck.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
 
 /**
  * Runs a workload with a primary key under faults. One replica is promoted by force when the last
  * fault ends, beside the writers and its backups. The other is promoted after a fence, at the end.
  */
 final class KeyedHistoryRun {
+  private static final Duration MAX_FAULT_FREE_DURATION = Duration.ofSeconds(90);
+
   private KeyedHistoryRun() {}
 
   static History recordHistory(Path directory, RunSettings settings)
@@ -45,7 +52,7 @@ final class KeyedHistoryRun {
         DataEngine engine = DataEngine.builder().setTemporaryDirectory(directory).build()) {
       createTableAndReplicas(deployment, settings, recorder);
       HistoryRun.startWorkload(deployment, historyDirectory);
-      waitForServedUpserts(deployment);
+      runFaultFreeLoad(deployment, settings, recorder);
       Map<String, Integer> faultCounts = FaultScheduler.injectFaults(deployment, settings);
       long recoveryNanos = System.nanoTime();
       try (Catalog source = deployment.openCatalog();
@@ -85,12 +92,32 @@ final class KeyedHistoryRun {
     return History.readDirectory(historyDirectory);
   }
 
-  /** The first fault waits for a server's sequencer, through which the first client upserts. */
-  private static void waitForServedUpserts(Deployment deployment) throws InterruptedException {
+  /**
+   * Starts when a server's sequencer has committed, since a cold process is slow anyway. A long run
+   * has dedicated cores, so there even the first client, with its short timeout, must commit.
+   */
+  private static void runFaultFreeLoad(
+      Deployment deployment, RunSettings settings, Recorder recorder) throws InterruptedException {
+    waitForServedUpsert(deployment, settings.clientCount());
+    long startNanos = System.nanoTime();
+    Thread.sleep(Comparators.min(settings.duration(), MAX_FAULT_FREE_DURATION).toMillis());
+    recorder.recordEndedCall(
+        new RunTask(Task.FAULT_FREE_LOAD), startNanos, Response.createResult(0, Digest.EMPTY));
+    if (settings.duration().compareTo(MAX_FAULT_FREE_DURATION) >= 0) {
+      waitForServedUpsert(deployment, /* clientCount= */ 1);
+    }
+  }
+
+  private static void waitForServedUpsert(Deployment deployment, int clientCount)
+      throws InterruptedException {
     try (Catalog catalog = deployment.openCatalog()) {
       Table table = catalog.loadTable(Workload.TABLE_NAME);
       HistoryRun.waitUntil(
-          "an upsert of client-0", () -> !table.listWriterIds("upsert-client-0").isEmpty());
+          "an upsert through a server by one of the first %s clients".formatted(clientCount),
+          () ->
+              IntStream.range(0, clientCount)
+                  .filter(Deployment::usesServers)
+                  .anyMatch(index -> !table.listWriterIds("upsert-client-" + index).isEmpty()));
     }
   }
 

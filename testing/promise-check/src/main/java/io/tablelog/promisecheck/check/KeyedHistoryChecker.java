@@ -1,5 +1,6 @@
 package io.tablelog.promisecheck.check;
 
+import com.google.common.collect.Sets;
 import io.tablelog.promisecheck.history.Call;
 import io.tablelog.promisecheck.history.History;
 import io.tablelog.promisecheck.history.KeyedRequest.Promote;
@@ -11,7 +12,13 @@ import java.util.Set;
 /** Applies the rules of a table with a primary key to a history. */
 final class KeyedHistoryChecker {
   private static final Set<String> PROGRESS_LABELS =
-      Set.of("Upsert", "AppendKeyedRows", "Query LINEARIZABLE", "ReadChangedRows");
+      Set.of(
+          "Upsert",
+          "AppendKeyedRows",
+          "Update",
+          "COMPACT",
+          "Query LINEARIZABLE",
+          "ReadChangedRows");
 
   private KeyedHistoryChecker() {}
 
@@ -41,7 +48,11 @@ final class KeyedHistoryChecker {
       readRules.checkCall(call);
       HistoryChecker.checkOutcome(call, violations);
     }
-    HistoryChecker.checkProgress(history, PROGRESS_LABELS, violations);
+    StarvationRules.checkUpserts(history.calls(), observed, violations);
+    HistoryChecker.checkProgress(
+        history,
+        hasSequenceColumn ? PROGRESS_LABELS : Sets.union(PROGRESS_LABELS, Set.of("Revert")),
+        violations);
     return violations.toList();
   }
 }

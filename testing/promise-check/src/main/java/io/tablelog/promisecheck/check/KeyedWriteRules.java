@@ -1,12 +1,16 @@
 package io.tablelog.promisecheck.check;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.tablelog.promisecheck.history.Batch;
 import io.tablelog.promisecheck.history.Call;
 import io.tablelog.promisecheck.history.KeyedRequest.AppendKeyedRows;
+import io.tablelog.promisecheck.history.KeyedRequest.KeyChange;
 import io.tablelog.promisecheck.history.KeyedRequest.Revert;
 import io.tablelog.promisecheck.history.KeyedRequest.Upsert;
 import io.tablelog.promisecheck.history.LogEntry;
 import io.tablelog.promisecheck.history.Outcome;
+import io.tablelog.promisecheck.history.Request;
 import io.tablelog.promisecheck.history.Request.Write;
 import io.tablelog.promisecheck.history.Response;
 import java.util.HashMap;
@@ -14,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /** Compares the writes to a table with a primary key, and their responses, with its log. */
 final class KeyedWriteRules {
@@ -21,6 +26,7 @@ final class KeyedWriteRules {
   private final ObservedVersions observed;
   private final Violations violations;
   private final Map<String, Long> highestNumberByWriter = new HashMap<>();
+  private final ListMultimap<Long, LogEntry> entriesByVersion = ArrayListMultimap.create();
 
   KeyedWriteRules(KeyedModel model, ObservedVersions observed, Violations violations) {
     this.model = model;
@@ -32,6 +38,7 @@ final class KeyedWriteRules {
   void checkLog(List<LogEntry> log) {
     Set<String> batchKeys = new HashSet<>();
     for (LogEntry entry : log) {
+      entriesByVersion.put(entry.version(), entry);
       if (entry.kind() == LogEntry.Kind.WRITE || entry.kind() == LogEntry.Kind.RESTORE) {
         List<Call> calls = model.getCalls(entry.batch());
         boolean isFirst = batchKeys.add(entry.batch().getKey());
@@ -71,7 +78,41 @@ final class KeyedWriteRules {
           !(write instanceof AppendKeyedRows),
           "A blind append had a conflict",
           call);
+    } else if (call.hasOutcome(Outcome.NOT_REVERTIBLE)) {
+      violations.checkRule(
+          Rule.JUSTIFIED_REFUSAL,
+          write instanceof Revert revert && mayRefuseRevert(revert.version(), call),
+          "A revert was refused without a cause that the manual lists",
+          call);
     }
+  }
+
+  /** Appends, and upserts that delete no row, can be reverted until a restore follows them. */
+  private boolean mayRefuseRevert(long version, Call call) {
+    if (version < 2 || !model.hasVersion(version)) {
+      return true;
+    }
+    KeyedState before = model.getState(version - 1);
+    KeyedState after = model.getState(version);
+    // An upsert of a key with several rows deletes all but one.
+    boolean deletesRows =
+        before.subtractRows(after).stream()
+            .anyMatch(
+                row -> after.selectRows(row.id()).size() < before.selectRows(row.id()).size());
+    return deletesRows
+        || after.subtractRows(before).isEmpty()
+        || !entriesByVersion.get(version).stream().allMatch(this::isAppendOrUpsertWithoutDeletes)
+        || LongStream.rangeClosed(version + 1, model.getHeadVersion())
+            .takeWhile(later -> model.getEarliestCommitNanos(later) < call.endNanos())
+            .anyMatch(later -> entriesByVersion.get(later).get(0).kind() == LogEntry.Kind.RESTORE);
+  }
+
+  private boolean isAppendOrUpsertWithoutDeletes(LogEntry entry) {
+    List<Call> calls = model.getCalls(entry.batch());
+    Request request = calls.isEmpty() ? null : calls.get(0).request();
+    return request instanceof AppendKeyedRows
+        || (request instanceof Upsert upsert
+            && upsert.changes().stream().noneMatch(KeyChange::isDelete));
   }
 
   private void checkEntry(LogEntry entry, List<Call> calls) {

@@ -165,10 +165,14 @@ public final class Deployment implements AutoCloseable {
                 "--scenario=" + settings.scenario(),
                 "--origin-nanos=" + originNanos,
                 "--think-millis=" + settings.thinkMillis()));
-    if (index % 3 != 1) {
+    if (usesServers(index)) {
       getServerAddresses().forEach(address -> arguments.add("--server=" + address));
     }
     return arguments;
+  }
+
+  public static boolean usesServers(int clientIndex) {
+    return clientIndex % 3 != 1;
   }
 
   private List<String> getServerAddresses() {

@@ -21,7 +21,10 @@ public final class FaultScheduler {
   private static final int MAX_FAULT_MILLIS = 5000;
   private static final int MAX_GAP_MILLIS = 6000;
 
-  /** With shorter gaps between server faults, a sequencer seldom lives to commit a batch. */
+  /**
+   * With a primary key, every second gap between server faults is longer by this time, in which a
+   * new sequencer commits. The other gaps let a fault hit a failover.
+   */
   private static final int SEQUENCER_START_MILLIS = 8000;
 
   /** With this duration or more, faults and gaps have their full length. */
@@ -75,7 +78,7 @@ public final class FaultScheduler {
   }
 
   private Callable<Integer> createSequence(
-      List<Fault> faults, int targetCount, int minGapMillis, long seed) {
+      List<Fault> faults, int targetCount, int extraGapMillis, long seed) {
     return () -> {
       Random random = new Random(seed);
       List<Fault> order = new ArrayList<>(faults);
@@ -84,7 +87,9 @@ public final class FaultScheduler {
         if (faultCount % order.size() == 0) {
           Collections.shuffle(order, random);
         }
-        Thread.sleep(minGapMillis + (long) (timeScale * random.nextInt(MAX_GAP_MILLIS)));
+        Thread.sleep(
+            (faultCount % 2 == 0 ? 0 : extraGapMillis)
+                + (long) (timeScale * random.nextInt(MAX_GAP_MILLIS)));
         Fault fault = order.get(faultCount % order.size());
         int targetIndex = random.nextInt(targetCount);
         long startNanos = System.nanoTime();

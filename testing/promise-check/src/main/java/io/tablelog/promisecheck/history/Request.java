@@ -111,6 +111,8 @@ public sealed interface Request
     CLEANUP,
     PURGE,
     VERIFY,
+    /** The coordinator waits while all clients run their workload without any fault. */
+    FAULT_FREE_LOAD,
     /** The steps around a commit, such as uploads and scans; recorded only when they fail. */
     PREPARE
   }

@@ -3,6 +3,7 @@ package io.tablelog.promisecheck.workload;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -11,6 +12,7 @@ import io.tablelog.client.CatalogBuilder;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableUnavailableException;
 import io.tablelog.data.DataEngine;
+import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.promisecheck.history.KeyedRequest.Replica;
 import io.tablelog.promisecheck.history.Outcome;
 import io.tablelog.promisecheck.history.Recorder;
@@ -135,14 +137,21 @@ public final class ClientProcess implements Callable<Integer> {
         closer.register(target::close);
         copiers.add(new ReplicaCopier(session, replica, target));
       }
+      List<Operation> progressOperations =
+          Lists.newArrayList(
+              random -> writes.upsertPrivateBatch(),
+              writes::appendRows,
+              writes::updateRows,
+              random -> writes.jobs().runCompaction(CompactionOptions.DEFAULT),
+              random -> reads.queryRows(random, ReadMode.LINEARIZABLE),
+              reads::readChangedRows);
+      if (scenario == Scenario.UPSERTS) {
+        progressOperations.add(writes::revertNewAppend);
+      }
       runPlans(
           session,
           ThreadPlan.createKeyedPlans(writes, reads, copiers, thinkMillis),
-          List.of(
-              random -> writes.upsertPrivateBatch(),
-              writes::appendRows,
-              random -> reads.queryRows(random, ReadMode.LINEARIZABLE),
-              reads::readChangedRows));
+          progressOperations);
     }
   }
 

@@ -85,7 +85,14 @@ record KeyedWrites(Session session, JobOperations jobs, Scenario scenario) {
   Response updateOrDeleteRows(Random random) {
     Batch batch = session.chooseSharedBatch(random, "statement");
     Random input = JobOperations.createInputRandom(batch);
-    boolean isDelete = input.nextInt(3) == 0;
+    return changeRange(random, batch, input, /* isDelete= */ input.nextInt(3) == 0);
+  }
+
+  Response updateRows(Random random) {
+    return changeRange(random, session.createPrivateBatch(), random, /* isDelete= */ false);
+  }
+
+  private Response changeRange(Random random, Batch batch, Random input, boolean isDelete) {
     long minId = input.nextInt(ID_COUNT);
     long maxId = minId + input.nextInt(20);
     String condition = "id BETWEEN %s AND %s".formatted(minId, maxId);
@@ -103,7 +110,16 @@ record KeyedWrites(Session session, JobOperations jobs, Scenario scenario) {
 
   /** Reverts a recent version. */
   Response revertVersion(Random random) {
-    Revert revert = new Revert(session.getHighestVersion() - random.nextInt(2));
+    return commitRevert(new Revert(session.getHighestVersion() - random.nextInt(2)));
+  }
+
+  /** Appends rows, and reverts that version. */
+  Response revertNewAppend(Random random) {
+    Response append = appendRows(random);
+    return append.outcome() == Outcome.OK ? commitRevert(new Revert(append.version())) : append;
+  }
+
+  private Response commitRevert(Revert revert) {
     return session.recordCall(
         revert,
         () -> {

@@ -13,6 +13,7 @@ import io.tablelog.promisecheck.history.Digest;
 import io.tablelog.promisecheck.history.FeedRow;
 import io.tablelog.promisecheck.history.History;
 import io.tablelog.promisecheck.history.KeyedRequest.AppendKeyedRows;
+import io.tablelog.promisecheck.history.KeyedRequest.ChangeRange;
 import io.tablelog.promisecheck.history.KeyedRequest.CopyReplica;
 import io.tablelog.promisecheck.history.KeyedRequest.CreateKeyedTable;
 import io.tablelog.promisecheck.history.KeyedRequest.FindPromotedBatches;
@@ -30,9 +31,12 @@ import io.tablelog.promisecheck.history.Outcome;
 import io.tablelog.promisecheck.history.Request;
 import io.tablelog.promisecheck.history.Request.Read;
 import io.tablelog.promisecheck.history.Request.ReadMode;
+import io.tablelog.promisecheck.history.Request.RunTask;
+import io.tablelog.promisecheck.history.Request.Task;
 import io.tablelog.promisecheck.history.Response;
 import io.tablelog.promisecheck.history.RunSummary;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -43,6 +47,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class KeyedHistoryCheckerTest {
   record Anomaly(String name, Rule expectedRule, Consumer<Example> change) {}
@@ -68,6 +74,7 @@ class KeyedHistoryCheckerTest {
   private static final FeedRow DELETION = new FeedRow(3, DELETE, DELETED_ROW);
   private static final FeedRow POSTIMAGE = new FeedRow(3, UPDATE_POSTIMAGE, NEW_ROW);
   private static final Response OUT_OF_ORDER = createFailure(Outcome.OUT_OF_ORDER);
+  private static final Response NOT_REVERTIBLE = createFailure(Outcome.NOT_REVERTIBLE);
   private static final Response UNKNOWN = createFailure(Outcome.UNKNOWN);
 
   static final List<Anomaly> ANOMALIES =
@@ -127,6 +134,14 @@ class KeyedHistoryCheckerTest {
               "a revert that omits a deleted row",
               Rule.PROMOTED_TABLE,
               example -> example.addRevert(3, OLD_ROW)),
+          new Anomaly(
+              "a refused revert of an upsert without deletes",
+              Rule.JUSTIFIED_REFUSAL,
+              example -> example.setCall(12, new Revert(2), NOT_REVERTIBLE)),
+          new Anomaly(
+              "a delete marker that a later upsert removes",
+              Rule.PROMOTED_TABLE,
+              example -> example.addLateUpsertAfterStatement(NEW_ROW, LATE_ROW)),
           new Anomaly(
               "an append with a conflict",
               Rule.JUSTIFIED_CONFLICT,
@@ -194,15 +209,20 @@ class KeyedHistoryCheckerTest {
               40,
               createFailure(Outcome.UNEXPECTED_ERROR)),
           new Anomaly(
+              "an upsert that many commits overtake",
+              Rule.NO_STARVATION,
+              example -> example.addOvertakenUpsert(20, 101)),
+          new Anomaly(
               "a client without progress",
               Rule.PROGRESS,
               example -> example.survivors.add("client")));
 
   /** A correct history. Version 3 is a group of two batches, and version 4 a compaction. */
   static final class Example {
-    /** By start time in seconds. Each call takes half a second. */
+    /** By start time in seconds. Each call takes half a second, unless it has a duration. */
     final SortedMap<Integer, Map.Entry<Request, Response>> calls = new TreeMap<>();
 
+    final Map<Integer, Integer> durationSecondsByStart = new HashMap<>();
     final List<LogEntry> log = new ArrayList<>();
     final List<String> survivors = new ArrayList<>();
 
@@ -219,6 +239,8 @@ class KeyedHistoryCheckerTest {
       setCall(20, SECOND, Response.createCommitted(3, false));
       setCall(30, FIRST, Response.createCommitted(2, true));
       setCall(31, createUpsert("gaps", 7), OUT_OF_ORDER);
+      setCall(33, new Revert(3), NOT_REVERTIBLE);
+      setCall(34, new Revert(4), NOT_REVERTIBLE);
       setCall(40, QUERY, toResult(4, NEW_ROW));
       setCall(41, TIME_TRAVEL, toResult(2, OLD_ROW, DELETED_ROW));
       setCall(42, new LookUpKey(1), toResult(4, NEW_ROW));
@@ -264,6 +286,36 @@ class KeyedHistoryCheckerTest {
       setResponse(60, toResult(5, (Object[]) rows));
     }
 
+    /**
+     * Upserts the deleted key above its marker, deletes it with a statement, and upserts it below
+     * the marker. The fenced replica then reports {@code rows}.
+     */
+    void addLateUpsertAfterStatement(KeyedRow... rows) {
+      long version = 4;
+      for (Request.Write write :
+          List.<Request.Write>of(
+              createUpsert("gaps", 9, new KeyChange(false, new KeyedRow(0, 2, 22, NULL_NOTE, 7))),
+              new ChangeRange(new Batch("statement", 0, ""), /* isDelete= */ true, 2, 2),
+              createUpsert("gaps", 10, new KeyChange(false, LATE_ROW)))) {
+        log.add(createEntry(++version, LogEntry.Kind.WRITE, write.batch()));
+        setCall(50 + (int) version, write, Response.createCommitted(version, false));
+      }
+      setResponse(60, toResult(version, (Object[]) rows));
+    }
+
+    /** Adds a period without faults, in which an upsert times out beside compactions. */
+    void addOvertakenUpsert(int timeoutSeconds, int compactionCount) {
+      setCall(70, new RunTask(Task.FAULT_FREE_LOAD), toResult(0));
+      durationSecondsByStart.put(70, 30);
+      setCall(71, createUpsert("slow", 0), UNKNOWN);
+      durationSecondsByStart.put(71, timeoutSeconds);
+      for (int version = 5; version < 5 + compactionCount; version++) {
+        log.add(createEntry(version, LogEntry.Kind.COMPACTION, Batch.NONE));
+      }
+      setCall(72, QUERY, toResult(4L + compactionCount, NEW_ROW));
+      calls.remove(60);
+    }
+
     List<Violation> findViolations() {
       List<Call> timedCalls = new ArrayList<>();
       calls.forEach(
@@ -271,7 +323,14 @@ class KeyedHistoryCheckerTest {
             long nanos = TimeUnit.SECONDS.toNanos(seconds);
             timedCalls.add(
                 new Call(
-                    "client", seconds, nanos, nanos + 500_000_000, call.getKey(), call.getValue()));
+                    "client",
+                    seconds,
+                    nanos,
+                    nanos
+                        + 500_000_000
+                        + TimeUnit.SECONDS.toNanos(durationSecondsByStart.getOrDefault(seconds, 0)),
+                    call.getKey(),
+                    call.getValue()));
           });
       return HistoryChecker.findViolations(
           new History(
@@ -286,6 +345,21 @@ class KeyedHistoryCheckerTest {
     Example example = new Example();
     assertThat(example.findViolations()).isEmpty();
     example.addRevert(3, OLD_ROW, DELETED_ROW);
+    assertThat(example.findViolations()).isEmpty();
+  }
+
+  @Test
+  void acceptsADeleteMarkerThatOutlivesALaterUpsert() {
+    Example example = new Example();
+    example.addLateUpsertAfterStatement(NEW_ROW);
+    assertThat(example.findViolations()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 101", "20, 100"})
+  void acceptsAShortTimeoutOrASlowTable(int timeoutSeconds, int compactionCount) {
+    Example example = new Example();
+    example.addOvertakenUpsert(timeoutSeconds, compactionCount);
     assertThat(example.findViolations()).isEmpty();
   }
 
