@@ -56,6 +56,16 @@ def test_inequality_matches_no_null_of_an_added_column(warehouse):
     assert scan_ids(warehouse, "added_scores", "score != 5") == []
 
 
+@mark_known_bug("iceberg-pyiceberg-counts-null-partition")
+def test_count_of_an_inequality_omits_a_null_partition(warehouse):
+    rows = {"id": [1, 2, 3], "region": ["eu", "us", None]}
+    create_table(warehouse, "regions", "id bigint, region string", "region", rows)
+    table = warehouse.load_table("regions")
+    if table.scan("region != 'eu' AND region IS NOT NULL").count() != 1:
+        pytest.fail("The documented remedy counts other rows")
+    assert table.scan("region != 'eu'").count() == 1
+
+
 @mark_known_bug("iceberg-pyiceberg-overflows-imported-int96")
 def test_imported_int96_beyond_the_nanosecond_range(warehouse):
     rows = warehouse.load_table("validity").scan().to_arrow()

@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 
 /**
  * Deletes the {@link StagedObject}s of open leases once the log has decided their outcome. Those of
@@ -33,6 +34,11 @@ record StagingSweep(CleanupContext context, CleanupSnapshot snapshot, ErasureSch
   private static final Duration MIN_AGE = Duration.ofMinutes(1);
 
   private static final int MAX_MEMBER_COUNT = 1000;
+
+  /**
+   * Hadoop's local file system writes {@code .NAME.crc} beside each file, and no request names it.
+   */
+  private static final Pattern CHECKSUM_NAME = Pattern.compile("/\\.([^/]+)\\.crc$");
 
   CompletableFuture<Void> sweepLeases() {
     List<Lease> leases =
@@ -77,7 +83,18 @@ record StagingSweep(CleanupContext context, CleanupSnapshot snapshot, ErasureSch
             });
   }
 
+  /** A checksum file also shares the outcome of its file. */
   private CompletableFuture<Boolean> isDecided(ObjectInfo object) {
+    String fileKey = CHECKSUM_NAME.matcher(object.key()).replaceFirst("/$1");
+    return hasOutcome(parseObject(object))
+        .thenCompose(
+            hasOutcome ->
+                hasOutcome || fileKey.equals(object.key())
+                    ? completedFuture(hasOutcome)
+                    : hasOutcome(StagedObject.parseKey(fileKey).orElseThrow()));
+  }
+
+  private CompletableFuture<Boolean> hasOutcome(StagedObject object) {
     return context
         .engine()
         .readSnapshot(
@@ -85,8 +102,7 @@ record StagingSweep(CleanupContext context, CleanupSnapshot snapshot, ErasureSch
                 .setTable(context.tableName())
                 .setMinimumVersion(snapshot.state().getVersion())
                 .setMaxStalenessMs(MIN_AGE.toMillis())
-                .setBatch(
-                    parseObject(object).getBatchKey().toBuilder().setIncarnation(getIncarnation()))
+                .setBatch(object.getBatchKey().toBuilder().setIncarnation(getIncarnation()))
                 .build())
         .thenApply(ReadResponse::hasBatch);
   }

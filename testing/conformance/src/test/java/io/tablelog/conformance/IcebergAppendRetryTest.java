@@ -11,6 +11,7 @@ import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.ReplicaPromotion;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.state.StagedObject;
+import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -58,6 +59,30 @@ class IcebergAppendRetryTest extends IcebergAppendFixture {
     assertResponse(sendAppend(nameBatch(beginAppend(reused), 2)), 400, "only files");
     assertResponse(sendAppend(nameBatch(beginAppend(), 2)), 200, "");
     assertThat(readIds()).containsExactly(1);
+  }
+
+  @Test
+  void refusesAReusedNameWithTheSameSizeAfterItsDeletion() throws Exception {
+    beginAppend(writeFileAt(getFixedLocation(), 1, "a")).commit();
+    DataFile reused = writeFileAt(getFixedLocation(), 2, "a");
+    cleanUpAtAge(ONE_HOUR);
+    HttpResponse<String> response = sendAppend(beginAppend(reused));
+
+    KnownBugs.expectFailure(
+        "iceberg-deleted-upload-of-equal-size-is-skipped",
+        () -> assertResponse(response, 400, "new name"));
+  }
+
+  @Test
+  void deletesTheChecksumFileOfACommittedUpload() throws IOException {
+    DataFile committed = writeFile(1, "a");
+    Path committedChecksum = writeChecksumFile(committed);
+    Path uncommittedChecksum = writeChecksumFile(writeFile(2, "a"));
+    beginAppend(committed).commit();
+    cleanUpAtAge(ONE_HOUR);
+
+    assertThat(committedChecksum).doesNotExist();
+    assertThat(uncommittedChecksum).exists();
   }
 
   @Test
@@ -206,6 +231,14 @@ class IcebergAppendRetryTest extends IcebergAppendFixture {
       append.setOperation("streaming append");
       append.commitBatch(BatchId.of(writerId, epoch).withSourceId(queryId + "/1/0a1b2c3d"));
     }
+  }
+
+  /** Writes what Hadoop's local file system keeps beside {@code file}, aged one hour. */
+  private static Path writeChecksumFile(DataFile file) throws IOException {
+    Path path = Path.of(file.location());
+    return Files.setLastModifiedTime(
+        Files.writeString(path.resolveSibling("." + path.getFileName() + ".crc"), "crc"),
+        FileTime.from(Instant.now().minus(ONE_HOUR)));
   }
 
   private String getFixedLocation() {
