@@ -81,7 +81,9 @@ class AccessPolicyTest {
     writer.runText("drop", "recreated");
     writer.runText("undrop", "recreated");
 
-    assertThat(writer.runText("tables").lines()).containsExactly("recreated");
+    // The role reads the catalog, which has all names.
+    assertThat(writer.runText("tables").lines()).contains("other", "recreated");
+    assertDenied(writer, "files", "other");
     assertThat(administrator.runText("tables").lines()).contains("other", "recreated");
   }
 

@@ -1,5 +1,6 @@
 package io.tablelog.server;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +20,7 @@ import io.tablelog.client.View;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.state.LeaseHolders;
+import io.tablelog.maintenance.TableRepair;
 import io.tablelog.server.maintenance.CleanupSchedule;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
@@ -403,6 +405,48 @@ final class WarehouseCatalogTest extends ServerFixture {
 
     assertThatThrownBy(() -> openDirectClient(store).dropNamespace("sales"))
         .hasMessageContaining("not empty");
+  }
+
+  @Test
+  void findsAndRepairsARenameThatTheCatalogHasLost() {
+    Catalog writer = openDirectClient(store);
+    writer.createTable("staging", DEFINITION);
+    long sequence = readCatalogSequence();
+    writer.createNamespace("sales");
+    writer.renameTable("staging", "sales.orders");
+    truncateCatalog(sequence);
+    Catalog catalog = openDirectClient(store);
+
+    assertThat(catalog.loadTable("staging/").verifyTable().problems())
+        .singleElement()
+        .asString()
+        .contains("catalog", "tablelog repair staging/");
+    var unused = new TableRepair(catalog, "staging/").runRepair();
+
+    assertThat(catalog.loadTable("sales.orders").verifyTable().problems()).isEmpty();
+    assertThat(catalog.listTables()).containsExactly("sales.orders");
+    assertThat(catalog.listNamespaces()).contains("sales");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairsTheEntryOfATableThatWasCopiedBack(boolean isDropped) {
+    Catalog writer = openDirectClient(store);
+    writer.createTable("a", DEFINITION);
+    List<String> copiedKeys = listKeys("a/");
+    if (isDropped) {
+      writer.dropTable("a");
+    } else {
+      writer.renameTable("a", "b");
+    }
+    store.deleteObjects(listKeys("a/").stream().filter(not(copiedKeys::contains)).toList()).join();
+    Catalog catalog = openDirectClient(store);
+
+    var unused = new TableRepair(catalog, "a/").runRepair();
+
+    assertThat(catalog.listTables()).containsExactly("a");
+    assertThat(catalog.listDroppedTables()).isEmpty();
+    assertThat(openDirectClient(store).loadTable("a").getDirectory()).isEqualTo("a");
   }
 
   @ParameterizedTest

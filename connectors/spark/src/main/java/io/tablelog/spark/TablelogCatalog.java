@@ -383,18 +383,27 @@ public final class TablelogCatalog
         !namespace[0].equalsIgnoreCase(NAMESPACE), "The namespace %s cannot be dropped", NAMESPACE);
     Catalog catalog = getWarehouse().getCatalog();
     if (cascade) {
-      catalog.listViews().stream()
-          .filter(view -> isInNamespace(view, namespace))
-          .forEach(catalog::dropView);
-      catalog.listTables().stream()
-          .filter(table -> isInNamespace(table, namespace))
-          .forEach(getWarehouse()::dropTable);
+      try {
+        // The first attempt checks the right on the namespace before any table is dropped.
+        return catalog.dropNamespace(namespace[0]);
+      } catch (TableExistsException e) {
+        dropContents(catalog, namespace);
+      }
     }
     try {
       return catalog.dropNamespace(namespace[0]);
     } catch (TableExistsException e) {
       throw new NonEmptyNamespaceException(namespace);
     }
+  }
+
+  private void dropContents(Catalog catalog, String[] namespace) {
+    catalog.listViews().stream()
+        .filter(view -> isInNamespace(view, namespace))
+        .forEach(catalog::dropView);
+    catalog.listTables().stream()
+        .filter(table -> isInNamespace(table, namespace))
+        .forEach(getWarehouse()::dropTable);
   }
 
   private static UnsupportedOperationException createPropertiesException() {

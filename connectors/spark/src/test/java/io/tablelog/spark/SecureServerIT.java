@@ -32,7 +32,7 @@ class SecureServerIT extends SparkFixture {
   void readsTheNewTableOfANameAfterTheFormerOneHasBecomeUnreadable() throws Exception {
     try (SecureServer server = SecureServer.startServer(directory)) {
       addCatalog("admin", server, Map.of());
-      addCatalog("reader", server, Map.of("token", SecureServer.READER_TOKEN));
+      addCatalog("reader", server, Map.of("token", SecureServer.RESTRICTED_TOKEN));
       runSql("CREATE TABLE admin.default.t AS SELECT 1 AS id");
       assertThat(queryRows("SELECT id FROM reader.default.t")).containsExactly("1");
 
@@ -41,6 +41,22 @@ class SecureServerIT extends SparkFixture {
           "CREATE TABLE admin.default.t AS SELECT 2 AS id");
 
       assertThat(queryRows("SELECT id FROM reader.default.t")).containsExactly("2");
+    }
+  }
+
+  @Test
+  void dropsNoTableOfANamespaceThatItsTokenMayNotDrop() throws Exception {
+    try (SecureServer server = SecureServer.startServer(directory)) {
+      addCatalog("owner", server, Map.of());
+      addCatalog("job", server, Map.of("token", SecureServer.RESTRICTED_TOKEN));
+      runSql("CREATE NAMESPACE owner.sales", "CREATE TABLE owner.sales.t (id INT)");
+
+      assertThatThrownBy(() -> runSql("DROP NAMESPACE job.sales CASCADE"))
+          .hasStackTraceContaining("lacks the admin right");
+      assertThat(catalog.listTables()).contains("sales.t");
+
+      runSql("DROP NAMESPACE owner.sales CASCADE");
+      assertThat(catalog.listNamespaces()).doesNotContain("sales");
     }
   }
 

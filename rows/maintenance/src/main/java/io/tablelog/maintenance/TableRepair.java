@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.TablelogException;
+import io.tablelog.core.catalog.EntryRepair;
 import io.tablelog.core.checkpoint.Baselines;
 import io.tablelog.core.cleanup.Cleaner;
 import io.tablelog.core.engine.EnginePool;
@@ -41,9 +42,9 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Checks a table's log for gaps, writes its hint, and replaces a damaged baseline. It works on a
- * table that cannot be opened, always commits without a server, and changes no row. It may be
- * killed and run again at any time.
+ * Checks a table's log for gaps, writes its hint, replaces a damaged baseline, and corrects its
+ * entry in the catalog. It works on a table that cannot be opened, always commits without a server,
+ * and changes no row. It may be killed and run again at any time.
  */
 public final class TableRepair {
   private static final int MAX_NAMED_OBJECT_COUNT = 20;
@@ -97,6 +98,7 @@ public final class TableRepair {
       boolean isDamaged = isDamaged(head.getBaseline());
       long filesWithoutStatisticsCount =
           isDamaged && !repairFromCheckpoint() ? repairFromFooters(head) : 0;
+      repairCatalogEntry();
       return new RepairResult(
           head.getVersion(), head.getSequence(), isDamaged, filesWithoutStatisticsCount);
     } catch (DamagedPartException | CorruptLogException damage) {
@@ -162,6 +164,15 @@ public final class TableRepair {
           null);
     }
     return headSequence;
+  }
+
+  private void repairCatalogEntry() {
+    EnginePool engines = createEngines();
+    try {
+      Transfers.awaitResult(new EntryRepair(engines.getCatalogLog(), engines).repairEntry(name));
+    } finally {
+      Transfers.awaitResult(engines.shutDown());
+    }
   }
 
   private boolean isDamaged(Baseline baseline) {

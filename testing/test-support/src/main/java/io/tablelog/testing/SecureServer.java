@@ -12,8 +12,8 @@ public record SecureServer(Process process, String address, Path certificate)
   /** Gives the principal "connector" all rights. */
   public static final String TOKEN = "connector-token";
 
-  /** May only read the table {@code t}. */
-  public static final String READER_TOKEN = TOKEN + "-reader";
+  /** May only read the table {@code t}, and administer {@code sales.t}. */
+  public static final String RESTRICTED_TOKEN = TOKEN + "-restricted";
 
   /** Serves {@code directory/warehouse}. The launcher may have to build the server first. */
   public static SecureServer startServer(Path directory) throws IOException {
