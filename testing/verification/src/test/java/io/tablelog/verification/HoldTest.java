@@ -144,7 +144,9 @@ class HoldTest extends ScenarioTest {
     refuseCommit(first, 1);
     loop.advanceTime(Duration.ofSeconds(9));
     assertThat(first.isHolding()).isTrue();
-    loop.advanceTime(Duration.ofSeconds(31));
+    // The committer updates the balance at this append, when the debt is highest.
+    appendRow(openTable(), "a");
+    loop.advanceTime(Duration.ofSeconds(30));
 
     AsyncTransaction second = refuseCommit(beginReader(), 1);
     assertThat(second.isHolding()).isFalse();
