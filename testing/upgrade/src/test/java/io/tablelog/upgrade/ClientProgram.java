@@ -41,10 +41,7 @@ final class ClientProgram {
     DataFile template = table.getSnapshotAt(2).scanFiles(Predicates.alwaysTrue()).get(0);
     byte[] bytes =
         table.getObjectStore().getObject(template.getPath()).join().orElseThrow().bytes();
-    FutureTask<Integer> inputEnd = new FutureTask<>(System.in::read);
-    Thread inputReader = new Thread(inputEnd);
-    inputReader.setDaemon(true);
-    inputReader.start();
+    FutureTask<Integer> inputEnd = watchInput();
     long batchCount = 0;
     while (!inputEnd.isDone()) {
       try (Append append = table.beginAppend()) {
@@ -56,6 +53,15 @@ final class ClientProgram {
       Thread.sleep(50);
     }
     System.out.println(BATCH_COUNT_PREFIX + batchCount);
+  }
+
+  /** Returns a task that completes when the standard input ends. */
+  static FutureTask<Integer> watchInput() {
+    FutureTask<Integer> inputEnd = new FutureTask<>(System.in::read);
+    Thread inputReader = new Thread(inputEnd);
+    inputReader.setDaemon(true);
+    inputReader.start();
+    return inputEnd;
   }
 
   private static void deleteWhenInputEnds(Table table, String writerId) throws IOException {

@@ -8,6 +8,8 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Set;
 
 /** A build of Tablelog whose classes a child process can run. */
 enum Release {
@@ -19,8 +21,12 @@ enum Release {
   SECOND,
   /** The archive of commit 6a28fa52, which {@code upgrade.thirdArchive} names. */
   THIRD,
+  /** The archive of 0.2.0, commit 0b923a3e, which {@code upgrade.fourthArchive} names. */
+  FOURTH,
   /** This checkout. */
   NEW;
+
+  private static final Set<Release> EXTRACTED_RELEASES = EnumSet.noneOf(Release.class);
 
   /** Test processes run concurrently, so each extracts its own copy. */
   private Path getDirectory() {
@@ -29,6 +35,9 @@ enum Release {
   }
 
   void extractArchive(String property) throws IOException, InterruptedException {
+    if (EXTRACTED_RELEASES.contains(this)) {
+      return;
+    }
     String archive = System.getProperty(property);
     assertThat(archive).as("The property %s, which the run script sets", property).isNotNull();
     Files.createDirectories(getDirectory());
@@ -38,6 +47,7 @@ enum Release {
             .directory(getDirectory().toFile())
             .start();
     assertThat(tar.waitFor()).as("The exit code of extracting %s", archive).isZero();
+    EXTRACTED_RELEASES.add(this);
   }
 
   /** Returns the release's class path, with the programs of this module. */

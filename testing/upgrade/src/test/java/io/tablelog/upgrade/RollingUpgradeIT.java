@@ -23,7 +23,7 @@ class RollingUpgradeIT extends UpgradeFixture {
 
   @Test
   void refusesAServerThatCannotCheckTheDefinition() throws Exception {
-    assumeFalse(getOldRelease() == Release.THIRD, "Its servers check the definition");
+    assumeFalse(getOldRelease().compareTo(Release.THIRD) >= 0, "Its servers check the definition");
     List<String> servers = allocateAddresses(1);
     startServer(getOldRelease(), servers, 0);
     List<String> append = List.of("append", TABLE, writeRows("1,a"), "--no-batch-id");

@@ -40,6 +40,7 @@ abstract class UpgradeFixture {
     Release.OLD.extractArchive("upgrade.archive");
     Release.SECOND.extractArchive("upgrade.secondArchive");
     Release.THIRD.extractArchive("upgrade.thirdArchive");
+    Release.FOURTH.extractArchive("upgrade.fourthArchive");
   }
 
   /** Returns the release that creates the table. */
@@ -69,9 +70,13 @@ abstract class UpgradeFixture {
 
   /** Writes a CSV file, and returns its path. */
   String writeRows(String... rows) throws IOException {
+    return writeCsv("id,tag", rows);
+  }
+
+  String writeCsv(String header, String... rows) throws IOException {
     return Files.writeString(
             Files.createTempFile(directory, "rows", ".csv"),
-            "id,tag\n" + String.join("\n", rows) + "\n")
+            header + "\n" + String.join("\n", rows) + "\n")
         .toString();
   }
 
@@ -84,11 +89,18 @@ abstract class UpgradeFixture {
   JavaProcess startCommand(Release release, List<String> servers, List<String> command)
       throws IOException {
     List<String> arguments = new ArrayList<>(command);
-    arguments.add("--warehouse=" + getWarehouse());
+    if (command.stream().noneMatch(argument -> argument.startsWith("--warehouse="))) {
+      arguments.add("--warehouse=" + getWarehouse());
+    }
     if (!servers.isEmpty()) {
       arguments.add("--servers=" + String.join(",", servers));
     }
     return startProcess(release, Main.class, arguments);
+  }
+
+  /** Returns the output of a direct command that must fail. */
+  String runFailingCommand(Release release, String... arguments) throws Exception {
+    return startCommand(release, List.of(), List.of(arguments)).awaitFailure();
   }
 
   JavaProcess startClient(Release release, List<String> servers, String job, String writerId)
@@ -134,14 +146,29 @@ abstract class UpgradeFixture {
    * Checks the table's distinct rows, each written as {@code id:tag:count}, in the order of ids.
    */
   void assertRows(Release release, List<String> servers, String expectedRows) throws Exception {
+    assertTableRows(release, servers, TABLE, expectedRows);
+  }
+
+  /** Like {@link #assertRows}, for any table with the columns id and tag. */
+  void assertTableRows(
+      Release release,
+      List<String> servers,
+      String tableName,
+      String expectedRows,
+      String... options)
+      throws Exception {
     String query =
         "SELECT '<' || string_agg(concat_ws(':', id, tag, row_count), ' ' ORDER BY id) || '>' AS result"
-            + " FROM (SELECT id, tag, count(*) AS row_count FROM events GROUP BY ALL)";
-    assertThat(runCommand(release, servers, "query", query, "--json"))
+            + " FROM (SELECT id, tag, count(*) AS row_count FROM "
+            + tableName
+            + " GROUP BY ALL)";
+    List<String> command = new ArrayList<>(List.of("query", query, "--json"));
+    command.addAll(List.of(options));
+    assertThat(startCommand(release, servers, command).awaitSuccess())
         .contains("<" + expectedRows + ">");
   }
 
-  private JavaProcess startProcess(Release release, Class<?> mainClass, List<String> arguments)
+  JavaProcess startProcess(Release release, Class<?> mainClass, List<String> arguments)
       throws IOException {
     JavaProcess process = JavaProcess.startProcess(release, mainClass, arguments, directory);
     processes.add(process);
