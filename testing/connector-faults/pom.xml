@@ -60,6 +60,13 @@
     <plugins>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <spark.connector>${project.basedir}/../../connectors/spark/target/tablelog-spark.jar</spark.connector>
+            <flink.connector>${project.basedir}/../../connectors/flink/target/tablelog-flink.jar</flink.connector>
+          </systemPropertyVariables>
+        </configuration>
+        <!-- testing/run-tests runs the executions side by side. -->
         <executions>
           <execution>
             <phase>integration-test</phase>
@@ -68,13 +75,22 @@
             </goals>
             <configuration>
               <includes>
-                <include>*IT</include>
+                <include>ConnectorFaultsIT</include>
               </includes>
               <skipTests>${faults.skip}</skipTests>
-              <systemPropertyVariables>
-                <spark.connector>${project.basedir}/../../connectors/spark/target/tablelog-spark.jar</spark.connector>
-                <flink.connector>${project.basedir}/../../connectors/flink/target/tablelog-flink.jar</flink.connector>
-              </systemPropertyVariables>
+            </configuration>
+          </execution>
+          <execution>
+            <id>test-spark-upserts</id>
+            <phase>integration-test</phase>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>SparkUpsertFaultsIT</include>
+              </includes>
+              <skipTests>${faults.skip}</skipTests>
             </configuration>
           </execution>
         </executions>

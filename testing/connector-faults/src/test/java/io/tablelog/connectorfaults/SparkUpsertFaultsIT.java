@@ -21,16 +21,15 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Kills and pauses the drivers and executors of two streams that upsert the same keys, and the
- * servers.
+ * servers. The short form pauses no executor, and lets both streams commit before each fault.
  */
-@EnabledIfSystemProperty(named = "faults.long", matches = "true")
 class SparkUpsertFaultsIT {
+  private static final boolean IS_LONG = Boolean.getBoolean("faults.long");
   private static final int KEY_COUNT = 1000;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -71,7 +70,7 @@ class SparkUpsertFaultsIT {
           });
       tasks.startTask(
           () -> {
-            injectFaults(application, cluster);
+            injectFaults(application, cluster, counts);
             faultsEnded.countDown();
             application.awaitCompletion();
           });
@@ -92,20 +91,42 @@ class SparkUpsertFaultsIT {
     }
   }
 
-  private static void injectFaults(SparkApplication application, LocalCluster cluster)
+  private static void injectFaults(SparkApplication application, LocalCluster cluster, Table counts)
       throws Exception {
     Random random = new Random(Long.getLong("faults.seed", 0));
     for (FaultTarget.Action action : FaultTarget.Action.values()) {
-      for (boolean targetsDriver : List.of(true, false)) {
+      boolean includesExecutor = IS_LONG || action == FaultTarget.Action.KILL;
+      for (boolean targetsDriver : includesExecutor ? List.of(true, false) : List.of(true)) {
+        if (!IS_LONG) {
+          awaitCommits(application, counts);
+        }
         boolean isInjected = false;
         while (!isInjected) {
           isInjected = application.tryInjectFault(targetsDriver, action, random);
         }
       }
     }
+    if (!IS_LONG) {
+      awaitCommits(application, counts);
+    }
     for (var server : cluster.getNodes(NodeRole.SERVER)) {
       cluster.killNode(server.name());
       cluster.startNode(server.name());
+    }
+  }
+
+  /** Waits until each stream has committed another micro-batch. */
+  private static void awaitCommits(SparkApplication application, Table counts) throws Exception {
+    long version = counts.getSnapshot().getVersion();
+    for (String writerId : List.of("collected", "sharded")) {
+      application
+          .drivers()
+          .superviseUntil(
+              () ->
+                  counts
+                      .findLastBatch(writerId)
+                      .filter(last -> last.version() > version)
+                      .isPresent());
     }
   }
 
