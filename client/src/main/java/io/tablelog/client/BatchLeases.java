@@ -7,7 +7,9 @@ import com.google.common.hash.Hashing;
 import io.tablelog.core.lease.RotatingLease;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.runtime.Futures;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -17,7 +19,8 @@ import java.util.function.Function;
  * anyone may close one at any time, and its batches are then sent again. Thread-safe.
  *
  * <p>The lease of a change batch has a label that is a hash of its writer id. By that, a rerun
- * finds the lease of a killed process, whose copy may still wait in a sequencer.
+ * finds the lease of a killed process, whose copy may still wait in a sequencer. A writer whose
+ * shared lease is closed repeatedly gets its own.
  */
 final class BatchLeases {
   /** Bounds the leases of a process with many writers. All releases must compute equal labels. */
@@ -25,6 +28,8 @@ final class BatchLeases {
 
   private final Function<String, RotatingLease> createLease;
   private final Map<String, RotatingLease> leasesByLabel = new ConcurrentHashMap<>();
+
+  private final Set<String> isolatedWriterIds = ConcurrentHashMap.newKeySet();
 
   /** {@code createLease} takes the label. */
   BatchLeases(Function<String, RotatingLease> createLease) {
@@ -38,7 +43,18 @@ final class BatchLeases {
   RotatingLease getChangeLease(BatchId batch) {
     return batch.isGenerated()
         ? getAppendLease()
-        : leasesByLabel.computeIfAbsent(formatLabel(batch), createLease);
+        : leasesByLabel.computeIfAbsent(
+            isolatedWriterIds.contains(batch.writerId())
+                ? formatWriterLabel(batch)
+                : formatSlotLabel(batch),
+            createLease);
+  }
+
+  /** Gives the writer of {@code batch} a lease that the refusals of other writers do not close. */
+  void isolateWriter(BatchId batch) {
+    if (!batch.isGenerated()) {
+      isolatedWriterIds.add(batch.writerId());
+    }
   }
 
   /**
@@ -46,7 +62,7 @@ final class BatchLeases {
    * other principals.
    */
   CompletableFuture<?> closeOtherLeases(BatchId batch, TableSession session) {
-    String label = formatLabel(batch);
+    List<String> labels = List.of(formatSlotLabel(batch), formatWriterLabel(batch));
     RotatingLease own = getChangeLease(batch);
     return session
         .sendRead(ReadRequest.newBuilder().setIncludesLeases(true))
@@ -56,7 +72,7 @@ final class BatchLeases {
                     response.getLeasesList().stream()
                         .filter(
                             lease ->
-                                lease.getOwner().contains(label)
+                                labels.stream().anyMatch(lease.getOwner()::contains)
                                     && !own.isCurrentLease(lease.getId()))
                         .map(lease -> closeIfPermitted(lease.getId(), session))
                         .toList()));
@@ -69,8 +85,15 @@ final class BatchLeases {
         denial -> completedFuture(null));
   }
 
-  private static String formatLabel(BatchId batch) {
-    int hash = Hashing.murmur3_32_fixed().hashString(batch.writerId(), UTF_8).asInt();
-    return " (change batches, slot " + Math.floorMod(hash, SLOT_COUNT) + ")";
+  private static String formatSlotLabel(BatchId batch) {
+    return " (change batches, slot " + Math.floorMod(hashWriterId(batch), SLOT_COUNT) + ")";
+  }
+
+  private static String formatWriterLabel(BatchId batch) {
+    return " (change batches, writer " + Integer.toHexString(hashWriterId(batch)) + ")";
+  }
+
+  private static int hashWriterId(BatchId batch) {
+    return Hashing.murmur3_32_fixed().hashString(batch.writerId(), UTF_8).asInt();
   }
 }

@@ -270,6 +270,10 @@ final class SequencedCall {
           }
           mayHaveCopy = false;
           if (needsNewLease && ++closedLeaseCount < MAX_CLOSED_LEASE_COUNT) {
+            // A pause or a rerun closes a lease once, and a failing writer of the slot repeatedly.
+            if (closedLeaseCount > 1 && !isAppend()) {
+              route.getLeases().isolateWriter(member.getBatch());
+            }
             return sendUnderLease();
           }
           return response.hasDeclined() || isAppend()

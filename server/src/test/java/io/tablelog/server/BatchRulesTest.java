@@ -3,6 +3,7 @@ package io.tablelog.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tablelog.client.Append;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.CommitOutcomeUnknownException;
@@ -14,6 +15,7 @@ import io.tablelog.client.Table;
 import io.tablelog.client.TablelogException;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.service.TableService;
@@ -193,6 +195,50 @@ class BatchRulesTest extends SequencingFixture {
       commit = upsertRow(writer, "a", 1, Map.of("id", 1, "tag", "b"));
       // Each report takes half of the timeout.
       waitUntil(() -> commit.isDone() || countBatches(nodes.get(0).server, "delayed") >= 3);
+      assertThat(commit).isNotDone();
+    }
+
+    assertThat(commit.join().duplicate()).isFalse();
+    assertThat(readTags(table, 1)).containsExactly("b");
+  }
+
+  @Test
+  void waitsForATurnBeyondTheRequestTimeoutBesideConflictingAppends() throws Exception {
+    List<Node> nodes = startNodes(1);
+    Table table = openClient(nodes).createTable(TABLE, KEYED_DEFINITION);
+    Table writer = openWithShortTimeout(nodes);
+    retryUntilDecided(
+        () -> KeyedTable.of(writer).commitBatch(createBatch("a"), BatchId.of("a", 0)));
+    DataFile template = table.getSnapshot().scanFiles(Predicates.alwaysTrue()).get(0);
+    byte[] content =
+        table.getObjectStore().getObject(template.getPath()).join().orElseThrow().bytes();
+    Runnable appendCopy =
+        () -> {
+          try (Append append = table.beginAppend()) {
+            String path = append.getFileAllocator().allocatePath();
+            table.getObjectStore().putObject(path, content).join();
+            append.addFile(
+                DataFile.builder()
+                    .setPath(path)
+                    .setByteCount(content.length)
+                    .setRowCount(1)
+                    .build());
+            append.commitWithoutBatchId();
+          }
+        };
+    CompletableFuture<Committed> commit;
+
+    try (Transaction statement = table.beginTransaction()) {
+      statement.reserveRewrites(Predicates.alwaysTrue(), TableService.MAX_RESERVATION);
+      commit =
+          nodes.get(0).stallAtUpload(() -> upsertRow(writer, "a", 1, Map.of("id", 1, "tag", "b")));
+      appendCopy.run();
+      nodes.get(0).resumeUploads();
+      waitUntil(
+          () -> {
+            appendCopy.run();
+            return commit.isDone() || countBatches(nodes.get(0).server, "delayed") >= 3;
+          });
       assertThat(commit).isNotDone();
     }
 
