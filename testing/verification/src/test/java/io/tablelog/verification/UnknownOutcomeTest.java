@@ -71,6 +71,29 @@ class UnknownOutcomeTest extends ScenarioTest {
     assertThat(model.getHead().number()).isEqualTo(2);
   }
 
+  /** The failed call's last attempt still retries its create, and races with the next call. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void commitsOnceWhenARetryOverlapsTheLastAttemptOfAFailedCall(boolean landsBeforeRetry) {
+    CheckedTable writer = openTable();
+    PreparedAppend append = loop.awaitResult(writer.prepareAppend(createRows("a")));
+    storage.deliveryPolicy =
+        request -> request.createsLogObject() ? Delivery.HELD : Delivery.NORMAL;
+    assertFailure(append.append().commitBatchAsync(BATCH), CommitOutcomeUnknownException.class);
+    assertThat(loop.awaitResult(writer.table.findBatch(BATCH))).isEmpty();
+    storage.deliveryPolicy = request -> Delivery.NORMAL;
+    if (landsBeforeRetry) {
+      heldRequests.forEach(Runnable::run);
+    }
+
+    Committed committed = loop.awaitResult(append.commitBatch(BATCH));
+
+    assertThat(committed).isIn(new Committed(2, true), new Committed(2, landsBeforeRetry));
+    heldRequests.forEach(Runnable::run);
+    loop.advanceTime(Duration.ofMinutes(1));
+    assertThat(model.getHead().number()).isEqualTo(2);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"NORMAL", "HELD", "LOST_REQUEST"})
   void givesBothProcessesOfARestartedJobOneVersion(Delivery firstDelivery) {
