@@ -6,6 +6,6 @@
 
 **Cause.** Admission charged only a batch's values, a twentieth of its working memory, and the groups of all tables ran at once.
 
-**Fix.** Each group allocates 400 bytes a change, plus twice its values, from `WorkingMemory`, a quarter of the heap. That also bounds a group's size, and a larger batch runs alone. Small groups have their own budget. The cost is that large groups wait for each other, also while one of them waits for a reservation.
+**Fix.** Each group allocates 400 bytes a change, plus twice its values, from `WorkingMemory`, a quarter of the heap. That also bounds a group's size, and a larger batch runs alone. Small groups have their own budget. The cost is that large groups wait for each other.
 
 **Test.** `SmallHeapTest`, case "narrow rows".

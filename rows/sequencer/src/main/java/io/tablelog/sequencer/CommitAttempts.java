@@ -1,6 +1,7 @@
 package io.tablelog.sequencer;
 
 import com.google.common.util.concurrent.Monitor;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,16 @@ final class CommitAttempts {
   void awaitFirstAttempt() {
     enterWhen(this::hasAttemptOrEnd);
     monitor.leave();
+  }
+
+  /** Returns whether {@link #takeNextAttempt} has stopped blocking within {@code timeout}. */
+  boolean awaitNextAttempt(Duration timeout) {
+    boolean isReady =
+        monitor.enterWhenUninterruptibly(monitor.newGuard(this::hasAttemptOrEnd), timeout);
+    if (isReady) {
+      monitor.leave();
+    }
+    return isReady;
   }
 
   /** Waits for an attempt that it has not returned yet. Returns empty after the end. */

@@ -1,21 +1,26 @@
 package io.tablelog.sequencer;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Committed;
 import io.tablelog.client.GroupRefusedException;
 import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.rewrite.ContendedCommit;
 import io.tablelog.parquet.store.Transfers;
+import io.tablelog.parquet.store.WorkingMemory;
 import io.tablelog.sequencer.index.StoredRow;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +29,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Commits waiting batches in one transaction. The transaction reads every key of the group, so the
  * log refuses it after any concurrent change to them, and it then runs another round.
+ *
+ * <p>While it waits for a commit, its own or the previous group's, other work can preempt its
+ * memory. So a delayed table blocks no other, and two groups of one table cannot deadlock.
  */
 final class GroupCommit implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(GroupCommit.class);
@@ -36,10 +44,20 @@ final class GroupCommit implements AutoCloseable {
   /** A group fails after this many consecutive conflicts in its turn that no hold could prevent. */
   private static final int MAX_OVERLONG_ROUND_COUNT = 3;
 
+  /**
+   * A shorter wait keeps its memory, because a preempted group's next round starts from scratch.
+   */
+  private static final Duration PREEMPTION_DELAY = Duration.ofSeconds(1);
+
+  private static final Duration PREEMPTION_CHECK_INTERVAL = Duration.ofMillis(100);
+
   private final SequencerContext context;
   private final Transaction transaction;
   private final ContendedCommit contention;
   private final InterleavedWrites interleaving;
+
+  /** Covers {@link #plan}, which is null while this is closed. */
+  private final WorkingMemory.Allocation memory;
 
   /** The batches that this transaction may still commit. */
   private final List<WaitingBatch> members;
@@ -64,8 +82,10 @@ final class GroupCommit implements AutoCloseable {
       SequencerContext context,
       Transaction transaction,
       InterleavedWrites interleaving,
+      WorkingMemory.Allocation memory,
       List<WaitingBatch> batches) {
     this.interleaving = interleaving;
+    this.memory = memory;
     this.context = context;
     this.transaction = transaction;
     this.contention = ContendedCommit.createForUpserts(transaction, MAX_HOLD);
@@ -88,6 +108,19 @@ final class GroupCommit implements AutoCloseable {
     } catch (RuntimeException failure) {
       LOG.debug("The group's duplicates are left to its commit", failure);
     }
+  }
+
+  /**
+   * Returns the edits of the next attempt of {@code previous}; empty at its end or a preemption.
+   */
+  Optional<GroupEdits> awaitAttempt(CommitAttempts previous) {
+    Stopwatch waitTime = Stopwatch.createStarted();
+    while (!previous.awaitNextAttempt(PREEMPTION_CHECK_INTERVAL)) {
+      if (releaseMemoryIfPreempted(waitTime)) {
+        return Optional.empty();
+      }
+    }
+    return previous.takeNextAttempt();
   }
 
   /**
@@ -115,16 +148,17 @@ final class GroupCommit implements AutoCloseable {
    * @return the files that were added
    */
   List<DataFile> commitBatches(Consumer<GroupEdits> editsListener) {
+    memory.reacquireBytes();
     Stopwatch stopwatch = Stopwatch.createStarted();
     restartReads(0);
     for (int roundCount = 1; ; ) {
-      GroupPlan current = prepareAttempt();
-      if (current == null) {
+      Predicate keyPredicate = prepareAttempt();
+      if (keyPredicate == null) {
         return List.of();
       }
       editsListener.accept(edits);
       Duration roundDuration = stopwatch.elapsed();
-      contention.setPredicate(current.keyPredicate);
+      contention.setPredicate(keyPredicate);
       contention.recordRound(roundDuration);
       // One conflict is usually with a job that has just used the table's hold.
       boolean expectsConflict =
@@ -133,14 +167,14 @@ final class GroupCommit implements AutoCloseable {
         contention.requestHold(/* isShrinking= */ false);
       }
       try {
-        Committed committed = contention.commitInTurn(this::sendGroup);
+        Stopwatch waitTime = Stopwatch.createStarted();
+        Committed committed = contention.commitInTurn(() -> sendGroup(waitTime));
         JobResult result =
             JobResult.createResult(committed, edits.added(), edits.removed(), roundCount);
         interleaving.recordGroup(committed.version(), readFiles);
         members.forEach(member -> member.outcome().complete(result));
         return edits.added();
       } catch (GroupRefusedException refusal) {
-        stopwatch.reset().start();
         refusal
             .getDuplicates()
             .forEach((index, original) -> members.get(index).completeAsDuplicate(original));
@@ -148,6 +182,8 @@ final class GroupCommit implements AutoCloseable {
             .getFailures()
             .forEach(
                 (index, failure) -> members.get(index).outcome().completeExceptionally(failure));
+        memory.reacquireBytes();
+        stopwatch.reset().start();
         if (!transaction.isHolding()) {
           if (expectsConflict) {
             contention.requestTurn();
@@ -165,6 +201,7 @@ final class GroupCommit implements AutoCloseable {
             contention.isWaiting(),
             conflict.getMessage());
         checkCanFinish(conflict, roundDuration);
+        memory.reacquireBytes();
         if ((++roundCount > 2 || expectsConflict) && !transaction.isHolding()) {
           contention.requestTurn();
         }
@@ -184,12 +221,32 @@ final class GroupCommit implements AutoCloseable {
 
   @Override
   public void close() {
+    plan = null;
     transaction.close();
   }
 
-  private Committed sendGroup() {
-    return Transfers.awaitResult(
-        transaction.getAsync().commitGroup(members.stream().map(WaitingBatch::member).toList()));
+  private Committed sendGroup(Stopwatch waitTime) {
+    CompletableFuture<Committed> outcome =
+        transaction.getAsync().commitGroup(members.stream().map(WaitingBatch::member).toList());
+    CountDownLatch completion = new CountDownLatch(1);
+    var unused = outcome.whenComplete((committed, failure) -> completion.countDown());
+    // A group that polls for its turn gets each response at once, so the check comes first.
+    while (!releaseMemoryIfPreempted(waitTime)) {
+      if (Uninterruptibles.awaitUninterruptibly(completion, PREEMPTION_CHECK_INTERVAL)) {
+        break;
+      }
+    }
+    return Transfers.awaitResult(outcome);
+  }
+
+  /** Discards the plan if other work needs its memory. The transaction keeps its edits. */
+  private boolean releaseMemoryIfPreempted(Stopwatch waitTime) {
+    boolean isPreempted = waitTime.elapsed().compareTo(PREEMPTION_DELAY) > 0 && memory.hasWaiters();
+    if (isPreempted) {
+      plan = null;
+      memory.close();
+    }
+    return isPreempted;
   }
 
   /** Throws {@code conflict}, with the reason, if the group cannot commit even in its turn. */
@@ -214,10 +271,10 @@ final class GroupCommit implements AutoCloseable {
   }
 
   /**
-   * Gives the transaction the members' files at its read version. Returns null if no member is
-   * left.
+   * Gives the transaction the members' files at its read version. Returns the predicate of their
+   * keys, or null if no member is left.
    */
-  private @Nullable GroupPlan prepareAttempt() {
+  private @Nullable Predicate prepareAttempt() {
     while (true) {
       GroupPlan current = updatePlan();
       if (members.isEmpty()) {
@@ -225,7 +282,7 @@ final class GroupCommit implements AutoCloseable {
       }
       if (current != null && applyMembers(current.changes, findRows(current))) {
         setEdits(current.files.uploadFiles());
-        return current;
+        return current.keyPredicate;
       }
       if (!isHeadConfirmed) {
         restartReads(context.table().getSnapshot().getVersion());

@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -72,6 +73,7 @@ public final class Sequencer implements AutoCloseable {
   private final SequencerContext context;
   private final TransactionSource transactions;
   private final Runnable idleListener;
+  private final WorkingMemory groupMemory;
   private final InterleavedWrites interleaving = new InterleavedWrites();
 
   // Only the thread that commits uses these.
@@ -99,6 +101,11 @@ public final class Sequencer implements AutoCloseable {
 
   /** {@code idleListener} runs after the sequencer has discarded its index. */
   Sequencer(SequencerContext context, Runnable idleListener) {
+    this(context, idleListener, WorkingMemory.GROUPS);
+  }
+
+  Sequencer(SequencerContext context, Runnable idleListener, WorkingMemory groupMemory) {
+    this.groupMemory = groupMemory;
     this.context = context;
     this.transactions = new TransactionSource(context.table(), STEPS);
     this.idleListener = idleListener;
@@ -261,17 +268,21 @@ public final class Sequencer implements AutoCloseable {
   /** Waits for the group's memory, prepares it, and starts its commit after {@code previous}. */
   private CommitAttempts startGroup(List<WaitingBatch> group, CommitAttempts previous) {
     WorkingMemory.Allocation memory =
-        WorkingMemory.GROUPS.allocateBytes(
+        groupMemory.allocateBytes(
             group.stream().mapToLong(WaitingBatch::estimateWorkingByteCount).sum());
     try {
       CompletableFuture<PreparedGroup> prepared =
           CompletableFuture.completedFuture(previous)
-              .thenApply(attempts -> prepareGroup(group, attempts, memory::tryGrowTo));
+              .thenApply(attempts -> prepareGroup(group, attempts, memory));
+      if (prepared.isCompletedExceptionally()) {
+        // The wait below cannot be preempted, and the previous group may need this memory.
+        memory.close();
+      }
       previous.awaitEnd();
       CommitAttempts attempts = new CommitAttempts();
       var unused =
           CompletableFuture.runAsync(
-                  () -> commitGroup(group, prepared, attempts::recordAttempt), STEPS)
+                  () -> commitGroup(group, memory, prepared, attempts::recordAttempt), STEPS)
               .thenRun(transactions::openLeasesAhead)
               .whenComplete(
                   (result, failure) -> {
@@ -293,18 +304,19 @@ public final class Sequencer implements AutoCloseable {
    * conflict of that commit, the group gets the batches that have arrived meanwhile.
    */
   private PreparedGroup prepareGroup(
-      List<WaitingBatch> group, CommitAttempts previous, LongPredicate fitsMemory) {
+      List<WaitingBatch> group, CommitAttempts previous, WorkingMemory.Allocation memory) {
     Transaction transaction = transactions.beginTransaction();
-    GroupCommit commit = new GroupCommit(context, transaction, interleaving, group);
+    GroupCommit commit = new GroupCommit(context, transaction, interleaving, memory, group);
     try {
       commit.completeDuplicates();
-      previous.takeNextAttempt().ifPresent(commit::uploadAhead);
-      for (var redo = previous.takeNextAttempt();
-          redo.isPresent();
-          redo = previous.takeNextAttempt()) {
-        commit.setMembers(extendGroup(group, fitsMemory));
-        commit.completeDuplicates();
-        commit.uploadAhead(redo.get());
+      Optional<GroupEdits> attempt = commit.awaitAttempt(previous);
+      while (attempt.isPresent()) {
+        commit.uploadAhead(attempt.get());
+        attempt = commit.awaitAttempt(previous);
+        if (attempt.isPresent()) {
+          commit.setMembers(extendGroup(group, memory::tryGrowTo));
+          commit.completeDuplicates();
+        }
       }
       return new PreparedGroup(commit, transaction);
     } catch (Error failure) {
@@ -333,7 +345,7 @@ public final class Sequencer implements AutoCloseable {
       var unused =
           monitor.waitForUninterruptibly(
               monitor.newGuard(() -> isClosed || !queue.isEmpty()), timeout);
-      return queue.takeGroup(byteCount -> byteCount <= WorkingMemory.GROUPS.getByteCount());
+      return queue.takeGroup(byteCount -> byteCount <= groupMemory.getByteCount());
     } finally {
       monitor.leave();
     }
@@ -355,6 +367,7 @@ public final class Sequencer implements AutoCloseable {
   /** Gives every batch of {@code group} its outcome. */
   private void commitGroup(
       List<WaitingBatch> group,
+      WorkingMemory.Allocation memory,
       @Nullable CompletableFuture<PreparedGroup> prepared,
       Consumer<GroupEdits> editsListener) {
     int leaseCount = 1;
@@ -364,7 +377,7 @@ public final class Sequencer implements AutoCloseable {
       try {
         runTransaction(
             prepared == null
-                ? prepareGroup(batches, CommitAttempts.createFinished(), byteCount -> false)
+                ? prepareGroup(batches, CommitAttempts.createFinished(), memory)
                 : Transfers.awaitResult(prepared),
             editsListener);
       } catch (RuntimeException | Error failure) {
@@ -372,7 +385,7 @@ public final class Sequencer implements AutoCloseable {
           // The pause that has closed this lease has closed the prepared ones too.
           transactions.releaseLease();
         } else {
-          isolateFailure(listUndecided(batches), failure);
+          isolateFailure(listUndecided(batches), memory, failure);
         }
       }
     }
@@ -397,13 +410,14 @@ public final class Sequencer implements AutoCloseable {
   }
 
   /** An invalid value or an unreadable file may concern only one batch, which bisection finds. */
-  private void isolateFailure(List<WaitingBatch> batches, Throwable failure) {
+  private void isolateFailure(
+      List<WaitingBatch> batches, WorkingMemory.Allocation memory, Throwable failure) {
     if (batches.size() > 1
         && (failure instanceof IllegalArgumentException
             || failure instanceof DamagedObjectException
             || (failure instanceof StorageException storage && !storage.isRetryable()))) {
-      commitGroup(batches.subList(0, batches.size() / 2), null, edits -> {});
-      commitGroup(batches.subList(batches.size() / 2, batches.size()), null, edits -> {});
+      commitGroup(batches.subList(0, batches.size() / 2), memory, null, edits -> {});
+      commitGroup(batches.subList(batches.size() / 2, batches.size()), memory, null, edits -> {});
       return;
     }
     failBatches(batches, failure);

@@ -9,6 +9,7 @@ import io.tablelog.client.Table;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.store.WorkingMemory;
 import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.sequencer.index.IndexMemory;
 import io.tablelog.sequencer.index.KeyIndex;
@@ -115,6 +116,7 @@ final class EarlyUploadTest {
         new SequencerContext(table, fileStores, WriterOptions.DEFAULT, index),
         table.beginTransaction(),
         observer,
+        new WorkingMemory(1 << 20).allocateBytes(1 << 20),
         List.of(new WaitingBatch(createBatch(ids), member, new CompletableFuture<>())));
   }
 

@@ -28,13 +28,13 @@ public final class WorkingMemory {
 
   /** A part of the budget. Not thread-safe. */
   public final class Allocation implements AutoCloseable {
-    private final int smallUnitCount;
+    private int smallUnitCount;
     private int largeUnitCount;
 
-    private Allocation(int smallUnitCount, int largeUnitCount) {
-      this.smallUnitCount = smallUnitCount;
-      this.largeUnitCount = largeUnitCount;
-    }
+    /** The units that {@link #close} has released, and that {@link #reacquireBytes} takes. */
+    private int releasedUnitCount;
+
+    private Allocation() {}
 
     /** Returns whether the allocation has, or gets without a wait, {@code byteCount} in total. */
     public boolean tryGrowTo(long byteCount) {
@@ -48,10 +48,39 @@ public final class WorkingMemory {
       return isGranted;
     }
 
+    /** Returns whether other work waits for a budget of which this allocation has a part. */
+    public boolean hasWaiters() {
+      return (smallUnitCount > 0 && smallWorkUnits.hasQueuedThreads())
+          || (largeUnitCount > 0 && largeWorkUnits.hasQueuedThreads());
+    }
+
+    /** Blocks until a closed allocation has its bytes again. Does nothing to an open one. */
+    public void reacquireBytes() {
+      if (releasedUnitCount > 0) {
+        acquireUnits(releasedUnitCount);
+        releasedUnitCount = 0;
+      }
+    }
+
+    /** Releases the bytes. Idempotent. */
     @Override
     public void close() {
       smallWorkUnits.release(smallUnitCount);
       largeWorkUnits.release(largeUnitCount);
+      releasedUnitCount += smallUnitCount + largeUnitCount;
+      smallUnitCount = 0;
+      largeUnitCount = 0;
+    }
+
+    private void acquireUnits(int requestedCount) {
+      int count = Math.min(unitCount, requestedCount);
+      if (count <= unitCount / SMALL_WORK_DIVISOR) {
+        smallWorkUnits.acquireUninterruptibly(count);
+        smallUnitCount = count;
+      } else {
+        largeWorkUnits.acquireUninterruptibly(count);
+        largeUnitCount = count;
+      }
     }
   }
 
@@ -67,13 +96,9 @@ public final class WorkingMemory {
 
   /** Blocks until {@code byteCount} is free, or the whole budget if that is less. */
   public Allocation allocateBytes(long byteCount) {
-    int count = Math.min(unitCount, countUnits(byteCount));
-    if (count <= unitCount / SMALL_WORK_DIVISOR) {
-      smallWorkUnits.acquireUninterruptibly(count);
-      return new Allocation(count, 0);
-    }
-    largeWorkUnits.acquireUninterruptibly(count);
-    return new Allocation(0, count);
+    Allocation allocation = new Allocation();
+    allocation.acquireUnits(countUnits(byteCount));
+    return allocation;
   }
 
   private static int countUnits(long byteCount) {

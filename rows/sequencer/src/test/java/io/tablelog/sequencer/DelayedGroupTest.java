@@ -1,0 +1,128 @@
+package io.tablelog.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Catalog;
+import io.tablelog.client.GroupedBatch;
+import io.tablelog.client.Table;
+import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.jobs.JobResult;
+import io.tablelog.parquet.store.FileStores;
+import io.tablelog.parquet.store.WorkingMemory;
+import io.tablelog.parquet.write.WriterOptions;
+import io.tablelog.sequencer.index.IndexMemory;
+import io.tablelog.sequencer.index.KeyIndex;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Groups that wait for a reservation release their memory to the groups of other tables. */
+final class DelayedGroupTest {
+  private static final TableDefinition DEFINITION =
+      TableDefinition.parseText("id bigint, value bigint").withPrimaryKey(List.of("id"));
+  private static final Duration TIMEOUT = Duration.ofSeconds(40);
+
+  /** A batch with this many changes needs all of {@link #groupMemory}. */
+  private static final int FULL_CHANGE_COUNT = 200;
+
+  private final WorkingMemory groupMemory = new WorkingMemory(64 << 10);
+  private final ObservedStore store = new ObservedStore();
+  private final Catalog catalog = Catalog.builder().setObjectStore(store.createStore()).build();
+  private final FileStores fileStores = new FileStores(Map.of());
+  private final Table reserved = catalog.createTable("reserved", DEFINITION);
+  private final Table other = catalog.createTable("other", DEFINITION);
+
+  @AfterEach
+  void closeCatalog() {
+    catalog.close();
+    fileStores.close();
+  }
+
+  /** Two groups of 50 changes fit the budget together. */
+  @ParameterizedTest
+  @CsvSource({"50, false", "50, true", "200, false", "200, true"})
+  void commitsAnotherTableWhileTwoGroupsWait(int changeCount, boolean holderCommits) {
+    try (Sequencer otherSequencer = createSequencer(other);
+        Sequencer reservedSequencer = createSequencer(reserved)) {
+      CompletableFuture<JobResult> first;
+      CompletableFuture<JobResult> second;
+      try (Transaction holder = reserved.beginTransaction()) {
+        holder.reserveRows(Predicates.alwaysTrue(), Duration.ofSeconds(60));
+        first = store.pauseAtUpload(() -> submitBatch(reservedSequencer, changeCount, 1));
+        second = submitBatch(reservedSequencer, changeCount, 2);
+        store.resumeUploads();
+
+        // The first batch may overtake the allocation of the reserved table's second group.
+        for (int batchNumber = 1; batchNumber <= 2; batchNumber++) {
+          assertThat(submitBatch(otherSequencer, FULL_CHANGE_COUNT, batchNumber))
+              .succeedsWithin(TIMEOUT.dividedBy(2));
+        }
+
+        assertThat(first).isNotDone();
+        assertThat(second).isNotDone();
+        if (holderCommits) {
+          commitConflictingBatch(holder, changeCount);
+        }
+      }
+
+      assertThat(second).succeedsWithin(TIMEOUT);
+      assertThat(first.join().version()).isLessThan(second.join().version());
+    }
+    assertThat(reserved.getSnapshot().getRowCount()).isEqualTo(changeCount);
+    assertThat(KeyedTable.of(reserved).lookUpRows(Map.of("id", 0)))
+        .containsExactly(Map.of("id", 0L, "value", 2L));
+    assertThat(other.getSnapshot().getRowCount()).isEqualTo(FULL_CHANGE_COUNT);
+    try (WorkingMemory.Allocation allocation = groupMemory.allocateBytes(0)) {
+      assertThat(allocation.tryGrowTo(groupMemory.getByteCount())).isTrue();
+      assertThat(allocation.tryGrowTo(groupMemory.getByteCount() + 1)).isFalse();
+    }
+  }
+
+  private void commitConflictingBatch(Transaction holder, int changeCount) {
+    WaitingBatch batch =
+        new WaitingBatch(
+            createBatch(changeCount, 0),
+            GroupedBatch.of(BatchId.of("holder", 0), Sequencer.OPERATION),
+            new CompletableFuture<>());
+    try (GroupCommit commit =
+        new GroupCommit(
+            createContext(reserved),
+            holder,
+            new InterleavedWrites(),
+            groupMemory.allocateBytes(0),
+            List.of(batch))) {
+      assertThat(commit.commitBatches(edits -> {})).isNotEmpty();
+    }
+  }
+
+  private Sequencer createSequencer(Table table) {
+    return new Sequencer(createContext(table), () -> {}, groupMemory);
+  }
+
+  private SequencerContext createContext(Table table) {
+    KeyIndex index = new KeyIndex(table, fileStores, new IndexMemory(1 << 24));
+    return new SequencerContext(table, fileStores, WriterOptions.DEFAULT, index);
+  }
+
+  private static CompletableFuture<JobResult> submitBatch(
+      Sequencer sequencer, int changeCount, int batchNumber) {
+    return sequencer.submitBatch(
+        createBatch(changeCount, batchNumber),
+        GroupedBatch.of(BatchId.of("writer", batchNumber), Sequencer.OPERATION));
+  }
+
+  private static ChangeBatch createBatch(int changeCount, long value) {
+    ChangeBatchBuilder builder = ChangeBatch.builder(DEFINITION);
+    for (long id = 0; id < changeCount; id++) {
+      builder.addUpsert(Map.of("id", id, "value", value));
+    }
+    return builder.build();
+  }
+}
