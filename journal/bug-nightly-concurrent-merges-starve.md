@@ -8,7 +8,7 @@
   A statement fails after three rounds that would exceed the reservation without the process's other statements. Compaction no longer resets that count, and rounds of tasks do not raise it while the driver can take over.
 - **Rejected:** Starting a turn's time when it becomes the first: twenty killed statements would block compaction for ten minutes. Ordering turns by lease id: compaction would wait for the whole queue.
   One try of a 0.6 s hold after a long round that shrank: nine such holds were lost in one run. A fixed turn of 30 s: the last of twenty merges needed longer to catch up, so a turn now lasts as long as its statement has waited.
-  Compaction keeps its position in the queue too.
+  Compaction keeps its position in the queue too. Taking the turn only after two long rounds: the first of eight merges then committed after 50 s instead of 19.
 - **Cost:** A turn writes a log record every few seconds. A statement no longer gives up its turn for a large redo, and its turn may last 2 minutes instead of 30 s. Appends wait for each slow statement's last round.
   Twenty such merges on two cores all committed within 502 s, with appends at 0.19 s at the median, 0.97 s at p99 and 1.6 s at most.
 - **Test:** `WriterDelaysTest`, and `HoldTest.servesTurnsInOrderLongAfterTheirTimeout` with the seeded bug `turn-loses-priority`.

@@ -141,7 +141,9 @@ final class WriterDelays {
     boolean isContended =
         !hasOnlyAppends
             || (backlog.hasUpserts() ? isStarvedByUpserts() : isRoundLong && !hasShrunk);
-    if (!isContended || ++contendedRoundCount < 2 || transaction.isHolding()) {
+    // One more long round without a turn would be run by all competing statements at once.
+    int minRoundCount = isRoundLong ? 1 : 2;
+    if (!isContended || ++contendedRoundCount < minRoundCount || transaction.isHolding()) {
       return false;
     }
     boolean isBacklogConverging =
