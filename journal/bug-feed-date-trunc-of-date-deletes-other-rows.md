@@ -6,7 +6,7 @@
 
 **Cause.** DuckDB 2.0.0 gives the wrong result only if the operand is a date column. Its optimizer probably rewrites the comparison as a range of dates.
 
-**Fix.** `DateTruncation` shadows the function with a macro that casts a date to a timestamp, which covers queries and both dialects.
+**Fix.** `DateTruncation` shadows the function with a macro that turns a date into a timestamp, which covers queries and both dialects. [A typed overload](bug-fix-date-trunc-drops-time-of-aggregate.md) was wrong.
 
 **Cost.** None.
 

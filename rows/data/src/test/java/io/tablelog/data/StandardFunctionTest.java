@@ -100,4 +100,18 @@ class StandardFunctionTest extends WarehouseTest {
 
     assertThat(queryRows("SELECT id FROM t")).containsExactly(List.of(1));
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "date_trunc('hour', max(seen)) FROM t",
+        "date_trunc('hour', max(seen) OVER ()) FROM t LIMIT 1",
+        "date_trunc('hour', unnest([seen])) FROM t LIMIT 1",
+        "date_trunc('hour', max(CAST(seen AS TIMESTAMP))) FROM t",
+        "date_trunc('hour', max(CAST(seen AS DATE))) + date_trunc('hour', max(seen - DATE '2025-01-31')) FROM t"
+      })
+  void keepsTheTimeOfAnOperandThatIsBoundLate(String query) {
+    assertThat(queryRows("SELECT hour(v) FROM (SELECT " + query + ") AS q(v)"))
+        .containsExactly(List.of(18L));
+  }
 }

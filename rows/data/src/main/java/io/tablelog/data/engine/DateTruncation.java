@@ -15,9 +15,10 @@ final class DateTruncation {
   static void shadowFunctions(Connection connection) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       for (String function : List.of("date_trunc", "datetrunc")) {
+        // The sum turns only a date into a timestamp. An overload for dates would also get every
+        // operand whose type is unknown when the macro expands, such as an aggregate.
         statement.execute(
-            ("CREATE MACRO %s(unit, operand) AS system.main.date_trunc(unit, operand),"
-                    + " (unit, operand DATE) AS system.main.date_trunc(unit, CAST(operand AS TIMESTAMP))")
+            "CREATE MACRO %s(unit, operand) AS system.main.date_trunc(unit, operand + INTERVAL '0 seconds')"
                 .formatted(function));
       }
     }
