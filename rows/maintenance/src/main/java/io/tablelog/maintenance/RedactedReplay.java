@@ -163,6 +163,8 @@ final class RedactedReplay {
             object -> {
               for (LogRecord record : object.body().getRecordsList()) {
                 oldestVersion.accumulateAndGet(record.getRetain().getVersion(), Math::max);
+                oldestVersion.accumulateAndGet(
+                    record.getPromote().getOldestCopied().getVersion(), Math::max);
               }
               return completedFuture(true);
             }));
@@ -182,6 +184,11 @@ final class RedactedReplay {
   }
 
   private CompletableFuture<Void> applyEntry(Entry entry, boolean isRedacted) {
+    // An undrop brings back the files that were written or imported under these definitions.
+    if (entry.hasCreate() && !entry.hasUndrop()) {
+      definitions.clear();
+      definitionsByImportLocation.clear();
+    }
     if (entry.hasCreate() || entry.hasAlter()) {
       definitions.addFirst(
           TableDefinitionCodec.decodeDefinition(
@@ -189,8 +196,6 @@ final class RedactedReplay {
     } else if (entry.hasDrop()) {
       files.clear();
       redactedHashes.clear();
-      definitions.clear();
-      definitionsByImportLocation.clear();
       damage = null;
     } else if (entry.getData().getKind() == DataChange.Kind.IMPORT) {
       definitionsByImportLocation.put(entry.getData().getImportLocation(), definitions.getFirst());

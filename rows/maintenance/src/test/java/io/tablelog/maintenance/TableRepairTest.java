@@ -9,7 +9,9 @@ import com.google.common.collect.Maps;
 import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.Append;
+import io.tablelog.client.Backup;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.ReplicaPromotion;
 import io.tablelog.client.TablelogException;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.cleanup.CleanupOptions;
@@ -286,6 +288,75 @@ class TableRepairTest extends WarehouseTest {
     assertThat(runRepair().replacedBaseline()).isTrue();
 
     assertRepaired();
+  }
+
+  @Test
+  void findsImportedFilesAfterAnUndrop() throws Exception {
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      Path file = Files.createDirectory(lake.resolve("part=7")).resolve("rows.parquet");
+      statement.execute("COPY (SELECT 700 AS id) TO '%s'".formatted(file));
+      expectedIds.add(700);
+    }
+    engine.importFiles(table, lake.toString()).commitWithoutBatchId();
+    catalog.dropTable("t");
+    catalog.undropTable("t");
+    table = catalog.loadTable("t");
+    writeRedactedLog();
+    deleteBaselineAndCheckpoints();
+
+    assertThat(runRepair().filesWithoutStatisticsCount()).isZero();
+
+    assertRepaired();
+  }
+
+  @Test
+  void undropsATableWhoseRepairLeftAFileWithoutStatistics() {
+    appendFiles(0, 1, 20);
+    copySingleFile(
+        file ->
+            DataFile.builder()
+                .setPartition(file.getPartition())
+                .setByteCount(file.getByteCount())
+                .setRowCount(20));
+    catalog.cleanupTable("t", ERASE_NOW);
+    deleteBaselineAndCheckpoints();
+    assertThat(runRepair().filesWithoutStatisticsCount()).isEqualTo(1);
+
+    catalog.dropTable("t");
+    catalog.undropTable("t");
+
+    assertExpectedRows();
+  }
+
+  @Test
+  void repairsAPromotedTableWhosePredecessorWasNotCopied() {
+    writeRedactedLog();
+    catalog.dropTable("t");
+    expectedIds.clear();
+    table = catalog.createTable("t", DEFINITION);
+    appendFiles(0, 1, 3);
+    ObjectStore standbyStore = new MemoryObjectStore(InstantSource.system());
+    Catalog standby = openCatalog(standbyStore);
+    try (Backup backup = Backup.openBackup(catalog, "t", standby)) {
+      backup.copyChanges();
+    }
+    ReplicaPromotion.findReplica(standby, "t").promoteWithoutFence();
+    standby.close();
+    List<ObjectInfo> objects = new ArrayList<>();
+    Listings.visitRange(standbyStore, "t/", "", null, objects::addAll).join();
+    standbyStore
+        .deleteObjects(
+            objects.stream()
+                .map(ObjectInfo::key)
+                .filter(key -> key.matches("t/(baseline|metadata)/.*"))
+                .toList())
+        .join();
+    catalog = openCatalog(standbyStore);
+
+    assertThat(runRepair().replacedBaseline()).isTrue();
+
+    assertExpectedRows();
   }
 
   @Test
