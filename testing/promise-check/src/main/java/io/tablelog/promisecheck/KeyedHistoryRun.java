@@ -98,14 +98,12 @@ final class KeyedHistoryRun {
    */
   private static void runFaultFreeLoad(
       Deployment deployment, RunSettings settings, Recorder recorder) throws InterruptedException {
-    waitForServedUpsert(deployment, settings.clientCount());
+    boolean isLongRun = settings.duration().compareTo(MAX_FAULT_FREE_DURATION) >= 0;
+    waitForServedUpsert(deployment, isLongRun ? 1 : settings.clientCount());
     long startNanos = System.nanoTime();
     Thread.sleep(Comparators.min(settings.duration(), MAX_FAULT_FREE_DURATION).toMillis());
     recorder.recordEndedCall(
         new RunTask(Task.FAULT_FREE_LOAD), startNanos, Response.createResult(0, Digest.EMPTY));
-    if (settings.duration().compareTo(MAX_FAULT_FREE_DURATION) >= 0) {
-      waitForServedUpsert(deployment, /* clientCount= */ 1);
-    }
   }
 
   private static void waitForServedUpsert(Deployment deployment, int clientCount)
