@@ -2,12 +2,17 @@ package io.tablelog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tablelog.cli.framework.Json;
+import io.tablelog.core.log.LogFile;
 import io.tablelog.server.ServerSettings;
 import io.tablelog.server.TableServer;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.s3.ObjectStores;
 import io.tablelog.testing.MinioServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
@@ -108,6 +113,35 @@ class AccessPolicyTest {
           .hasToString("[{\"id\":2}]");
     }
     assertDenied(writer, "append", "served", rowsFile, "--no-batch-id");
+  }
+
+  @Test
+  void importsWithoutTheRightToReadOwnerMarkers() throws IOException {
+    CommandRunner writer = createRunner("Direct writer", "imported");
+    var policy = Json.MAPPER.readTree(writer.environment().get("TABLELOG_S3_ROLE_POLICY"));
+    var resources =
+        policy
+            .withArrayProperty("Statement")
+            .addObject()
+            .put("Effect", "Allow")
+            .put("Action", "s3:GetObject")
+            .putArray("Resource");
+    for (String key : List.of("raw/*/*", LogFile.getKey(1), "raw/" + LogFile.getKey(1))) {
+      resources.add("arn:aws:s3:::bucket/" + key);
+    }
+    writer.environment().put("TABLELOG_S3_ROLE_POLICY", policy.toString());
+    Path file = Path.of("../rows/data/src/test/resources/fixtures/import/proleptic-int96.parquet");
+    try (ObjectStore store = ObjectStores.openStore("s3://bucket/raw", minio.createEnvironment())) {
+      store.uploadFile("first/0.parquet", file).join();
+      store.uploadFile("second/0.parquet", file).join();
+
+      writer.runText("import", "imported", "s3://bucket/raw/first", "--create");
+      assertThat(writer.runText("files", "imported")).contains("raw/first/0.parquet");
+
+      store.putObject("_tablelog_owner", new byte[1]).join();
+      assertThat(writer.runCommand("import", "imported", "s3://bucket/raw/second").errorOutput())
+          .contains("has adopted");
+    }
   }
 
   @Test

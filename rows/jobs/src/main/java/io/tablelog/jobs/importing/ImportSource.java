@@ -22,6 +22,7 @@ import io.tablelog.storage.ListPage;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectKeys;
 import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StorageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -164,7 +165,7 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
       FileStores.StoredFile marker =
           stores.resolveLocation(ancestor + MigrationSources.OWNER_MARKER_NAME);
       checkArgument(
-          Transfers.awaitResult(marker.store().headObject(marker.key())).isEmpty(),
+          !hasObject(marker),
           "%s is inside %s, which a Tablelog table has adopted, and whose files its cleanup may delete",
           directory,
           ancestor);
@@ -177,6 +178,19 @@ public record ImportSource(String directory, List<ObjectInfo> files) {
           .flatMap(page -> page.objects().stream())
           .forEach(
               object -> TableFormat.checkObject(directory, log.store().getLocation(object.key())));
+    }
+  }
+
+  /** A role may have the right to list {@code file}, but not to read it. */
+  private static boolean hasObject(FileStores.StoredFile file) {
+    try {
+      return Transfers.awaitResult(file.store().headObject(file.key())).isPresent();
+    } catch (StorageException failure) {
+      if (failure.isRetryable() || file.findLocalPath().isPresent()) {
+        throw failure;
+      }
+      return Transfers.awaitResult(file.store().listObjects(file.key(), "")).objects().stream()
+          .anyMatch(object -> object.key().equals(file.key()));
     }
   }
 
