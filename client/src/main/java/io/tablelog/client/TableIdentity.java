@@ -7,6 +7,7 @@ import io.tablelog.core.log.LogReader;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.state.TableIds;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -182,6 +183,6 @@ public final class TableIdentity {
   }
 
   private String formatId(String promotion, long incarnation) {
-    return (promotion.isEmpty() ? firstAttemptId : promotion) + "-" + incarnation;
+    return TableIds.formatId(firstAttemptId, promotion, incarnation);
   }
 }

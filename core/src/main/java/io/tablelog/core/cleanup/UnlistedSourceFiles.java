@@ -22,7 +22,9 @@ import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -62,7 +64,8 @@ public final class UnlistedSourceFiles {
    * and owner marker, and a warehouse under the root.
    *
    * @param resolveLinks gives all locations of one file the same spelling
-   * @param commitVisitor gets the Delta commit files instead, which must be emptied and not deleted
+   * @param commitVisitor gets the Delta commit files instead, which must be emptied and not
+   *     deleted, if the root still has the fence and this table's marker
    */
   public static CompletableFuture<Void> visitFiles(
       TableEngine engine,
@@ -75,10 +78,7 @@ public final class UnlistedSourceFiles {
         .confirmHead()
         .thenCompose(
             head -> {
-              List<MigrationSource> sources =
-                  head.getHeader().getSourcesList().stream()
-                      .filter(FileOwnership::ownsRoot)
-                      .toList();
+              List<MigrationSource> sources = listLatestSources(head.getHeader());
               UnlistedSourceFiles search = new UnlistedSourceFiles(engine, head, resolveLinks);
               return sources.isEmpty()
                   ? completedFuture(null)
@@ -88,18 +88,36 @@ public final class UnlistedSourceFiles {
                           hashes ->
                               CleanupContext.runInOrder(
                                   sources,
-                                  source ->
-                                      search.visitRoot(
-                                          source,
-                                          openRoot.apply(source.getRoot()),
-                                          warehouseLocation,
-                                          hashes,
-                                          location ->
-                                              (MigrationSources.isCommitFile(source, location)
-                                                      ? commitVisitor
-                                                      : visitor)
-                                                  .accept(location))));
+                                  source -> {
+                                    Directory root = openRoot.apply(source.getRoot());
+                                    return DeltaLogOwnership.hasFencedLog(
+                                            engine, head.getHeader(), source, root)
+                                        .thenCompose(
+                                            hasFencedLog ->
+                                                search.visitRoot(
+                                                    source,
+                                                    root,
+                                                    warehouseLocation,
+                                                    hashes,
+                                                    location ->
+                                                        (hasFencedLog
+                                                                    && MigrationSources
+                                                                        .isCommitFile(
+                                                                            source, location)
+                                                                ? commitVisitor
+                                                                : visitor)
+                                                            .accept(location)));
+                                  }));
             });
+  }
+
+  /** Returns the last adopted source of each root. */
+  private static List<MigrationSource> listLatestSources(TableHeader header) {
+    Map<String, MigrationSource> sourcesByRoot = new LinkedHashMap<>();
+    header.getSourcesList().stream()
+        .filter(FileOwnership::ownsRoot)
+        .forEach(source -> sourcesByRoot.put(source.getRoot(), source));
+    return List.copyOf(sourcesByRoot.values());
   }
 
   private CompletableFuture<Void> visitRoot(

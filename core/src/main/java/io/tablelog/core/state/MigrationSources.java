@@ -25,6 +25,10 @@ public final class MigrationSources {
   /** The object in an adopted root that names the table which owns its files. */
   public static final String OWNER_MARKER_NAME = "_tablelog_owner";
 
+  /** The first line of the commit file that fences a Delta source. */
+  public static final String DELTA_FENCE_PREFIX =
+      "{\"commitInfo\":{\"operation\":\"ADOPT BY TABLELOG\"}}\n";
+
   private static final Pattern DELTA_COMMIT_NAME = Pattern.compile("\\d{20}\\.json");
 
   private MigrationSources() {}
@@ -38,9 +42,9 @@ public final class MigrationSources {
   }
 
   /**
-   * Returns whether {@code location} is a commit file below the fence of a Delta {@code source}. It
-   * must not be deleted, because a writer that has read an earlier version would commit there,
-   * below the fence.
+   * Returns whether {@code location} has the name of a commit file below the fence of a Delta
+   * {@code source}. That must not be deleted, because a writer that has read an earlier version
+   * would commit there, below the fence.
    */
   public static boolean isCommitFile(MigrationSource source, String location) {
     String directory = source.getRoot() + "/_delta_log/";
@@ -51,8 +55,17 @@ public final class MigrationSources {
   }
 
   private static String getFenceLocation(MigrationSource source) {
-    return String.format(
-        Locale.ROOT, "%s/_delta_log/%020d.json", source.getRoot(), source.getSnapshotId() + 1);
+    return source.getRoot() + "/" + getFenceKey(source);
+  }
+
+  /** Returns the key of the fence of a Delta {@code source}, relative to its root. */
+  public static String getFenceKey(MigrationSource source) {
+    return String.format(Locale.ROOT, "_delta_log/%020d.json", source.getSnapshotId() + 1);
+  }
+
+  /** Returns the end of the owner marker of the table with {@code tableId}. */
+  public static String formatOwnerSuffix(String tableId) {
+    return " id=" + tableId + "\n";
   }
 
   /** Returns the source of the current incarnation, or of the one that an undrop continues. */

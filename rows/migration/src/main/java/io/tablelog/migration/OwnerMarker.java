@@ -64,7 +64,7 @@ record OwnerMarker(SourceStorage storage, String root, Table table) {
   }
 
   private String formatOwner() {
-    return "location=%s id=%s\n".formatted(table.getLocation(), table.getId());
+    return "location=" + table.getLocation() + MigrationSources.formatOwnerSuffix(table.getId());
   }
 
   private static IllegalArgumentException createOwnedException(String root, String owner) {

@@ -1,8 +1,12 @@
 package io.tablelog.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.tablelog.client.SourceErasure;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.format.MigrationSource;
@@ -81,6 +85,75 @@ class SourceErasureTest extends MigrationTestBase {
     assertThat(purgeTable().complete()).isTrue();
     assertThat(commit).isEmptyFile();
     assertThat(source.getCommitPath(source.getVersion() + 1)).content().contains("tablelogAdopted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"absent", "kept", "otherTable"})
+  void keepsCommitFilesOfAnotherDeltaTableAtTheRoot(String markerState) throws Exception {
+    DeltaTestSource source = (DeltaTestSource) createSource("delta");
+    source.appendFile(1);
+    migrateSource(source);
+    adoptSource(source);
+    Path marker = source.root.resolve("_tablelog_owner");
+    String owner = Files.readString(marker);
+    MoreFiles.deleteRecursively(source.root, RecursiveDeleteOption.ALLOW_INSECURE);
+    try (DeltaTestSource other = (DeltaTestSource) TestSource.createSource("delta", source.root)) {
+      other.appendFile(2);
+      Path commit = other.getCommitPath(other.getVersion());
+      String content = Files.readString(commit);
+      if (markerState.equals("kept")) {
+        Files.writeString(marker, owner);
+        other.appendFile(3);
+      } else if (markerState.equals("otherTable")) {
+        // The new fence has the version of the former one.
+        var unusedMigration =
+            Migration.migrateTable(catalog, "other", other.getLocation(), other.createOptions());
+        var unusedAdoption = Migration.adoptTable(catalog, "other", other.createOptions());
+      }
+      List<String> unlisted = new ArrayList<>();
+
+      SourceErasure.eraseCommitFiles(catalog, NAME, unlisted::add);
+
+      assertThat(unlisted).contains(commit.toString());
+      assertThat(commit).hasContent(content);
+    }
+  }
+
+  @Test
+  void keepsCommitFileThatIsReplacedDuringTheSearch() throws IOException {
+    DeltaTestSource source = (DeltaTestSource) createSource("delta");
+    source.appendFile(1);
+    Path commit = source.getCommitPath(source.getVersion());
+    migrateSource(source);
+    adoptSource(source);
+    // The listing reaches this file after the commit files.
+    Files.writeString(source.root.resolve("unlisted"), "rows");
+
+    SourceErasure.eraseCommitFiles(
+        catalog,
+        NAME,
+        location ->
+            assertThatCode(
+                    () -> {
+                      Files.deleteIfExists(source.root.resolve("_tablelog_owner"));
+                      Files.writeString(commit, "another commit");
+                    })
+                .doesNotThrowAnyException());
+
+    assertThat(commit).hasContent("another commit");
+  }
+
+  @Test
+  void emptiesCommitFilesAfterAnUndrop() throws Exception {
+    DeltaTestSource source = (DeltaTestSource) createSource("delta");
+    source.appendFile(1);
+    migrateSource(source);
+    adoptSource(source);
+    catalog.dropTable(NAME);
+    var unused = catalog.undropTable(NAME);
+
+    assertThat(purgeTable().complete()).isTrue();
+    assertThat(source.getCommitPath(source.getVersion())).isEmptyFile();
   }
 
   @ParameterizedTest

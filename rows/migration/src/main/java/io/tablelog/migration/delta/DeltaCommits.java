@@ -1,5 +1,6 @@
 package io.tablelog.migration.delta;
 
+import static io.tablelog.core.state.MigrationSources.DELTA_FENCE_PREFIX;
 import static io.tablelog.parquet.store.Transfers.awaitResult;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -22,8 +23,6 @@ record DeltaCommits(SourceStorage storage, String logDirectory) {
   /** No Delta client knows this feature, so each refuses to read, write or vacuum the table. */
   private static final String FENCE_FEATURE = "tablelogAdopted";
 
-  private static final String FENCE_PREFIX =
-      "{\"commitInfo\":{\"operation\":\"ADOPT BY TABLELOG\"}}\n";
   private static final Pattern COMMIT_NAME = Pattern.compile("\\d{20}\\.json");
 
   String getLocation(long version) {
@@ -49,7 +48,7 @@ record DeltaCommits(SourceStorage storage, String logDirectory) {
 
   boolean isFence(long version) {
     var file = storage.resolveLocation(getLocation(version));
-    byte[] prefix = FENCE_PREFIX.getBytes(UTF_8);
+    byte[] prefix = DELTA_FENCE_PREFIX.getBytes(UTF_8);
     return storage.findObject(getLocation(version)).isPresent()
         && Arrays.equals(awaitResult(file.store().getRange(file.key(), 0, prefix.length)), prefix);
   }
@@ -74,10 +73,11 @@ record DeltaCommits(SourceStorage storage, String logDirectory) {
                     : protocol.getReaderFeatures()),
             "writerFeatures",
             listNames(implied.stream(), protocol.getWriterFeatures()));
-    String fence = FENCE_PREFIX + new ObjectMapper().valueToTree(Map.of("protocol", action)) + "\n";
+    String fence =
+        DELTA_FENCE_PREFIX + new ObjectMapper().valueToTree(Map.of("protocol", action)) + "\n";
     for (long next = version + 1; ; next++) {
       String commit = storage.createIfAbsent(getLocation(next), fence);
-      if (commit.startsWith(FENCE_PREFIX)) {
+      if (commit.startsWith(DELTA_FENCE_PREFIX)) {
         return true;
       } else if (commit.contains("\"metaData\"") || commit.contains("\"minReaderVersion\"")) {
         return false;
