@@ -3,6 +3,7 @@ package io.tablelog.server;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.reflect.Reflection;
@@ -426,6 +427,22 @@ final class WarehouseCatalogTest extends ServerFixture {
     assertThat(catalog.loadTable("sales.orders").verifyTable().problems()).isEmpty();
     assertThat(catalog.listTables()).containsExactly("sales.orders");
     assertThat(catalog.listNamespaces()).contains("sales");
+  }
+
+  @Test
+  void createsNoSecondTableUnderANameThatTheCatalogHasLost() throws Exception {
+    Catalog writer = openDirectClient(store);
+    writer.createTable("staging", DEFINITION);
+    long sequence = readCatalogSequence();
+    writer.renameTable("staging", "orders");
+    truncateCatalog(sequence);
+    Catalog catalog = openDirectClient(store);
+
+    Throwable refusal = catchThrowable(() -> catalog.createTable("orders", DEFINITION));
+
+    KnownBugs.expectFailure(
+        "catalog-lost-newest-objects-duplicate-name",
+        () -> assertThat(refusal).as("the refusal of a second table named orders").isNotNull());
   }
 
   @ParameterizedTest

@@ -2,7 +2,9 @@ package io.tablelog.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Committed;
@@ -11,6 +13,7 @@ import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.testing.Examples;
+import io.tablelog.testing.KnownBugs;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -187,6 +190,21 @@ class UpsertSinkTest extends KeyedTableFixture {
     table.alterTable(SchemaChange.setPrimaryKey(List.of("id")));
     startJob(2, SequenceJob.FREQUENT_CHECKPOINTS, savepoint).finishJob();
     assertEventsBelow(SequenceJob.ROW_COUNT);
+  }
+
+  @Test
+  void recoversWithPendingBatchesOfAFormerKey() throws Exception {
+    String savepoint = createPendingBatches();
+    table.alterTable(SchemaChange.dropPrimaryKey(), SchemaChange.setPrimaryKey(List.of("tag")));
+
+    SequenceJob job = startJob(2, SequenceJob.FREQUENT_CHECKPOINTS, savepoint);
+    Throwable failure =
+        catchThrowable(() -> job.waitUntil(() -> table.findLastBatch("cdc").isPresent()));
+
+    String stackTrace = failure == null ? "" : Throwables.getStackTraceAsString(failure);
+    KnownBugs.expectFailure(
+        "flink-pending-batch-blocks-job",
+        () -> assertThat(stackTrace).doesNotContain("primary key or sequence column differs"));
   }
 
   @Test
