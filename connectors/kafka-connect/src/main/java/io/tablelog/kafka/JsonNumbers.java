@@ -5,15 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,9 @@ final class JsonNumbers {
       List.of("NaN\"".getBytes(UTF_8), "Infinity\"".getBytes(UTF_8));
   private static final int MAX_LONG_DIGIT_COUNT = 19;
 
+  /** For a struct whose schema is not in the record, any text can be a floating-point number. */
+  private static final Map<String, String> EXTERNAL_SCHEMA = Map.of("type", "double");
+
   private final Set<Long> wrappedIntegers = new HashSet<>();
   private final Set<String> nonFiniteNames = new HashSet<>();
   private final Set<String> names = new HashSet<>();
@@ -43,11 +48,10 @@ final class JsonNumbers {
   static void checkRow(SinkRecord record, @Nullable Object row) {
     JsonNumbers numbers = new JsonNumbers();
     // A transform can move a field between the key and the value.
-    for (byte[] serialized : OriginalRecords.listSerializedParts(record)) {
-      if (mayHaveChangedNumber(serialized)) {
-        numbers.readTokens(serialized);
-      }
-    }
+    OriginalRecords.findSerializedPart(record, ConsumerRecord::key)
+        .ifPresent(serialized -> numbers.readPart(serialized, record.key()));
+    OriginalRecords.findSerializedPart(record, ConsumerRecord::value)
+        .ifPresent(serialized -> numbers.readPart(serialized, record.value()));
     if (!numbers.wrappedIntegers.isEmpty() || !numbers.nonFiniteNames.isEmpty()) {
       numbers.checkValue("", row);
     }
@@ -65,37 +69,86 @@ final class JsonNumbers {
     return NON_FINITE_ENDS.stream().anyMatch(text -> Bytes.indexOf(serialized, text) >= 0);
   }
 
-  private void readTokens(byte[] serialized) {
+  private void readPart(byte[] serialized, @Nullable Object converted) {
+    if (!mayHaveChangedNumber(serialized)) {
+      return;
+    }
     try (JsonParser parser = JSON.createParser(serialized)) {
-      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-        if (token == JsonToken.FIELD_NAME) {
-          names.add(parser.currentName());
-        } else if (token == JsonToken.VALUE_NUMBER_INT
-            && parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
-          wrappedIntegers.add(parser.getBigIntegerValue().longValue());
-        } else if (token == JsonToken.VALUE_STRING && NON_FINITE_TEXTS.contains(parser.getText())) {
-          addNonFiniteName(parser.getParsingContext());
+      parser.nextToken();
+      Object document = readValue(parser);
+      Object schema = findMember(document, "schema");
+      if (findMember(schema, "type") != null && findMember(document, "payload") != null) {
+        Object payload = findMember(document, "payload");
+        // The old image of a Debezium event is not stored.
+        if (payload instanceof Map<?, ?> event && event.get("before") instanceof Map) {
+          event.remove("before");
         }
+        addNonFiniteNames("", schema, payload);
+      } else if (converted instanceof Struct) {
+        addNonFiniteNames("", EXTERNAL_SCHEMA, document);
       }
     } catch (IOException otherFormat) {
       // Another converter has read this part.
     }
   }
 
-  /** The old image of a Debezium event is not stored. */
-  private void addNonFiniteName(JsonStreamContext context) {
-    String name = null;
-    for (JsonStreamContext outer = context; outer != null; outer = outer.getParent()) {
-      if (name == null) {
-        name = outer.getCurrentName();
-      } else if ("before".equals(outer.getCurrentName())
-          && "payload".equals(outer.getParent().getCurrentName())) {
-        return;
+  /** Collects names and wrapped integers, and returns the value with null for other than text. */
+  private @Nullable Object readValue(JsonParser parser) throws IOException {
+    JsonToken token = parser.currentToken();
+    if (token == JsonToken.START_OBJECT) {
+      Map<String, @Nullable Object> members = new HashMap<>();
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        names.add(name);
+        parser.nextToken();
+        members.put(name, readValue(parser));
+      }
+      return members;
+    } else if (token == JsonToken.START_ARRAY) {
+      List<@Nullable Object> elements = new ArrayList<>();
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        elements.add(readValue(parser));
+      }
+      return elements;
+    } else if (token == JsonToken.VALUE_NUMBER_INT
+        && parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
+      wrappedIntegers.add(parser.getBigIntegerValue().longValue());
+    }
+    return token == JsonToken.VALUE_STRING ? parser.getText() : null;
+  }
+
+  /** The converter reads text as a number only where {@code schema} has a floating-point type. */
+  private void addNonFiniteNames(String name, @Nullable Object schema, @Nullable Object value) {
+    Object type = findMember(schema, "type");
+    if (value instanceof String text) {
+      if (NON_FINITE_TEXTS.contains(text) && ("double".equals(type) || "float".equals(type))) {
+        nonFiniteNames.add(name);
+      }
+    } else if (value instanceof Map<?, ?> members) {
+      if (findMember(schema, "fields") instanceof List<?> fields) {
+        for (Object field : fields) {
+          String fieldName = String.valueOf(findMember(field, "field"));
+          addNonFiniteNames(fieldName, field, members.get(fieldName));
+        }
+      } else {
+        Object memberSchema = "map".equals(type) ? findMember(schema, "values") : schema;
+        members.forEach(
+            (key, member) -> addNonFiniteNames(String.valueOf(key), memberSchema, member));
+      }
+    } else if (value instanceof List<?> elements) {
+      for (Object element : elements) {
+        if ("map".equals(type) && element instanceof List<?> entry && entry.size() == 2) {
+          addNonFiniteNames(name, findMember(schema, "keys"), entry.get(0));
+          addNonFiniteNames(name, findMember(schema, "values"), entry.get(1));
+        } else {
+          addNonFiniteNames(
+              name, "array".equals(type) ? findMember(schema, "items") : schema, element);
+        }
       }
     }
-    if (name != null) {
-      nonFiniteNames.add(name);
-    }
+  }
+
+  private static @Nullable Object findMember(@Nullable Object parent, String name) {
+    return parent instanceof Map<?, ?> members ? members.get(name) : null;
   }
 
   private void checkValue(String name, @Nullable Object value) {

@@ -4,7 +4,7 @@ import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -36,13 +36,13 @@ final class OriginalRecords {
     return findOriginal(record).flatMap(ConsumerRecord::leaderEpoch);
   }
 
-  /** Returns the serialized key and value, without those that are null. */
-  static List<byte[]> listSerializedParts(SinkRecord record) {
-    return findOriginal(record).stream()
-        .<Object>flatMap(original -> Stream.of(original.key(), original.value()))
+  /** Returns the serialized key or value that {@code getPart} selects, unless it is null. */
+  static Optional<byte[]> findSerializedPart(
+      SinkRecord record, Function<ConsumerRecord<?, ?>, Object> getPart) {
+    return findOriginal(record)
+        .map(getPart)
         .filter(byte[].class::isInstance)
-        .map(byte[].class::cast)
-        .toList();
+        .map(byte[].class::cast);
   }
 
   /** Returns the size of the serialized key, value and headers that {@code record} retains. */

@@ -1,5 +1,6 @@
 package io.tablelog.kafka;
 
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
@@ -10,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.ConnectException;
 
 /**
  * Checks that the partitions still continue the stored positions of {@code buffers}. Connect's
@@ -89,17 +91,33 @@ record PositionChecks(Brokers brokers, Map<TopicPartition, PartitionBuffer> buff
     if (unreadOffsets.isEmpty()) {
       return;
     }
-    brokers
-        .readStartOffsets(unreadOffsets.keySet())
-        .forEach(
-            (partition, startOffset) -> {
-              long unreadOffset = Objects.requireNonNull(unreadOffsets.get(partition));
-              if (unreadOffset < startOffset) {
-                throw StoredPosition.createError(
-                    "Kafka has deleted the offsets of %s below %s, but the sink has only read those below %s, so the table may lack records"
-                        .formatted(partition, startOffset, unreadOffset));
-              }
-            });
+    Map<TopicPartition, Long> startOffsets =
+        Maps.filterEntries(
+            brokers.readStartOffsets(unreadOffsets.keySet()),
+            start -> Objects.requireNonNull(unreadOffsets.get(start.getKey())) < start.getValue());
+    if (startOffsets.isEmpty()) {
+      return;
+    }
+    // Kafka retains nothing that distinguishes a deleted marker from a deleted record.
+    throw new ConnectException(
+        """
+        Kafka has deleted the offsets of %s, so the table may lack records. \
+        It lacks none if those offsets had only transaction markers, aborted records or filtered records, \
+        as after an upgrade from Tablelog 0.2.0, which did not move its position past them. \
+        Kafka no longer shows what they had, so compare the table with the source. \
+        To continue, stop the connector, PATCH /connectors/NAME/offsets with the start offsets %s, and resume it\
+        """
+            .formatted(
+                startOffsets.entrySet().stream()
+                    .map(
+                        start ->
+                            "%s below %s, but the sink has only read those below %s"
+                                .formatted(
+                                    start.getKey(),
+                                    start.getValue(),
+                                    unreadOffsets.get(start.getKey())))
+                    .collect(joining("; of ")),
+                startOffsets));
   }
 
   private PartitionBuffer getBuffer(TopicPartition partition) {

@@ -2,6 +2,7 @@ package io.tablelog.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tablelog.client.Backup;
 import io.tablelog.client.BatchId;
@@ -9,6 +10,7 @@ import io.tablelog.client.Catalog;
 import io.tablelog.client.ReplicaPromotion;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.testing.KnownBugs;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -205,6 +207,26 @@ class ExactlyOnceTest extends SinkFixture {
     startWorker().drainRecords();
 
     assertThat(List.of(1, 3)).allSatisfy(id -> assertThat(lookUpRows(id)).hasSize(1));
+  }
+
+  @Test
+  void namesTheOffsetThatContinuesAfterAnExpiredMarker() throws Exception {
+    createTable("append", "id bigint");
+    produceIds(1);
+    // Without an idle interval, the position stays at the marker, as it does in 0.2.0.
+    startWorker().drainRecords();
+    brokers.startOffsets.put(PARTITION, 2L);
+    produceIds(2);
+
+    Throwable failure = catchThrowable(startWorker()::drainRecords);
+
+    KnownBugs.expectFailure(
+        "fix-kafka-upgrade-fails-on-expired-marker", () -> assertThat(failure).isNull());
+    assertThat(failure)
+        .hasMessageContainingAll("transaction markers", "0.2.0", "PATCH", "{events-0=2}");
+    storeOffset(2L);
+    startWorker().drainRecords();
+    assertThat(List.of(1, 2)).allSatisfy(id -> assertThat(lookUpRows(id)).hasSize(1));
   }
 
   @Test

@@ -12,6 +12,8 @@ import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.json.JsonConverter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.transforms.ReplaceField;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -112,6 +114,72 @@ class JsonConverterTest extends SinkFixture {
                 "NaN",
                 "level",
                 0.0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NaN", "Infinity", "-Infinity"})
+  void storesARenamedZeroBesideNonFiniteText(String title) {
+    createTable("append", "id bigint, title string, price double");
+    String payload = "{'id': %s, 'title': '%s', 'cost': 0.0}";
+    produceRenamed(false, payload.formatted(1, title));
+    produceRenamed(
+        true,
+        """
+        {'payload': %s, 'schema': {'type': 'struct', 'fields': [{'field': 'id', 'type': 'int64'},
+          {'field': 'title', 'type': 'string', 'default': 'NaN'}, {'field': 'cost', 'type': 'double'}]}}
+        """
+            .formatted(payload.formatted(2, title)));
+
+    assertThat(drainWithErrors()).isEmpty();
+    for (long id : List.of(1L, 2L)) {
+      assertThat(lookUpRows(id)).containsExactly(Map.of("id", id, "title", title, "price", 0.0));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'type': 'double' | 'NaN'",
+        "'type': 'float' | '-Infinity'",
+        "'type': 'array', 'items': {'type': 'double'} | [1.0, 'NaN']",
+        "'type': 'struct', 'fields': [{'type': 'double', 'field': 'net'}] | {'net': 'NaN'}",
+        "'type': 'map', 'keys': {'type': 'string'}, 'values': {'type': 'double'} | {'net': 'NaN'}",
+        "'type': 'map', 'keys': {'type': 'int32'}, 'values': {'type': 'double'} | [[1, 'NaN']]"
+      })
+  void refusesARenamedNonFiniteNumber(String schemaAndValue) {
+    createTable("append", "id bigint, price double");
+    produceRenamed(
+        true,
+        """
+        {'schema': {'type': 'struct', 'fields': [{'type': 'int64', 'field': 'id'}, {%s, 'field': 'cost'}]},
+          'payload': {'id': 1, 'cost': %s}}
+        """
+            .formatted(
+                schemaAndValue.substring(0, schemaAndValue.indexOf('|')),
+                schemaAndValue.substring(schemaAndValue.indexOf('|') + 1)));
+
+    assertThat(drainWithErrors()).singleElement().asString().contains("NaN or an infinity");
+  }
+
+  @Test
+  void refusesANonFiniteNumberWhoseSchemaIsNotInTheRecord() {
+    createTable("append", "id bigint, item double");
+    produceRecord(PARTITION, null, createRow(Schema.FLOAT64_SCHEMA, 0.0)).serializedValue =
+        "{\"id\": 1, \"item\": \"NaN\"}".getBytes(UTF_8);
+
+    assertThat(drainWithErrors()).singleElement().asString().contains("NaN or an infinity");
+  }
+
+  /** Converts {@code text}, and renames its field "cost" to "price" as a transform does. */
+  private void produceRenamed(boolean hasSchema, String text) {
+    byte[] serialized = text.replace('\'', '"').getBytes(UTF_8);
+    try (JsonConverter converter = createConverter("schemas.enable", hasSchema);
+        ReplaceField<SinkRecord> transform = new ReplaceField.Value<>()) {
+      transform.configure(Map.of("renames", "cost:price"));
+      Object value = converter.toConnectData("events", serialized).value();
+      SinkRecord renamed = transform.apply(new SimulatedRecord(PARTITION, 0, 0, null, value));
+      produceRecord(PARTITION, null, renamed.value()).serializedValue = serialized;
+    }
   }
 
   private static Struct createRow(Schema itemSchema, Object item) {
