@@ -1,8 +1,9 @@
 package io.tablelog.client;
 
 /**
- * A server rejected the token, the token lacks the right, or the server has another warehouse. This
- * says nothing about earlier attempts to commit the same batch.
+ * A server rejected the token, the token lacks the right, the server has another warehouse, or the
+ * storage role may not record a table's change in the catalog. This says nothing about earlier
+ * attempts to commit the same batch.
  */
 public final class PermissionDeniedException extends TablelogException {
   private static final long serialVersionUID = 1;

@@ -19,6 +19,7 @@ import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.service.TableRequest;
 import io.tablelog.core.service.TableService;
+import io.tablelog.storage.StorageException;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -209,7 +210,7 @@ public final class CatalogService implements TableService {
         request.getRenameCount() > 0
             || request.getRecord().getEntry().hasNaming()
             || !TableNames.isValid(request.getTable());
-    return (needsCatalog ? prepared : CatalogLog.ignoreDenial(prepared))
+    return (needsCatalog ? translateDenial(prepared) : CatalogLog.ignoreDenial(prepared))
         .thenCompose(
             state ->
                 engines
@@ -223,6 +224,23 @@ public final class CatalogService implements TableService {
                                     .refreshDirectory(request.getTable())
                                     .handle((unused, failure) -> response)
                                 : completedFuture(response)));
+  }
+
+  /** The request has not reached the table's log, so a denial of {@code prepared} is conclusive. */
+  private static CompletableFuture<CatalogState> translateDenial(
+      CompletableFuture<CatalogState> prepared) {
+    return Futures.recoverFailure(
+        prepared,
+        StorageException.class,
+        failure ->
+            CompletableFuture.failedFuture(
+                failure.isAccessDenied()
+                    ? new ServiceException(
+                        ServiceException.Code.PERMISSION_DENIED,
+                        "The storage role may not record this change in catalog.log/: "
+                            + failure.getMessage(),
+                        failure)
+                    : failure));
   }
 
   private CompletableFuture<CatalogState> recordRequest(
