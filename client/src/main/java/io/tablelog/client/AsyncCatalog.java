@@ -254,6 +254,16 @@ public final class AsyncCatalog {
     return createClient().listDroppedTables();
   }
 
+  /**
+   * Yields the directories of the tables that were dropped as {@code name}, apart from {@code
+   * excludedDirectory}. It needs {@code catalog.log/} only if another directory may have had the
+   * name.
+   */
+  public CompletableFuture<List<String>> listDroppedNamesakes(
+      String name, String excludedDirectory) {
+    return createClient().listDroppedNamesakes(TableNames.normalizeName(name), excludedDirectory);
+  }
+
   public CompletableFuture<String> resolveDirectory(String name) {
     return createClient().resolveDirectory(name);
   }

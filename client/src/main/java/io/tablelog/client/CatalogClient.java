@@ -194,6 +194,28 @@ record CatalogClient(AsyncCatalog catalog, CatalogLog log, TableService service)
                     .toList());
   }
 
+  CompletableFuture<List<String>> listDroppedNamesakes(String name, String excludedDirectory) {
+    CompletableFuture<List<String>> directories =
+        listDroppedTables()
+            .thenApply(
+                tables ->
+                    tables.stream()
+                        .filter(table -> table.name().equals(name))
+                        .map(DroppedTable::directory)
+                        .filter(directory -> !directory.equals(excludedDirectory))
+                        .toList());
+    // Another directory can take the name only after NAME/ has logged a rename or a release.
+    return directories.exceptionallyCompose(
+        failure ->
+            CatalogLog.isDenial(failure) && excludedDirectory.equals(name)
+                ? createResolver()
+                    .readDirectory(excludedDirectory)
+                    .thenCompose(
+                        head ->
+                            head.getRenameCount() == 0 ? completedFuture(List.of()) : directories)
+                : directories);
+  }
+
   /** Yields the current entries whose names the caller may read. */
   private CompletableFuture<List<DirectoryEntry>> listEntries(
       CompletableFuture<CatalogState> state) {

@@ -353,11 +353,19 @@ final class PurgeJob {
    * own retention. Adds their delays to {@code delays}, and returns whether all are complete.
    */
   private boolean purgePredecessors(List<ErasureDelay> delays) throws InterruptedException {
+    Optional<List<String>> directories =
+        NamedDirectories.findDroppedDirectories(catalog, name, directory);
+    if (directories.isEmpty()) {
+      delays.add(
+          new ErasureDelay(
+              ErasureDelay.Cause.DROPPED_TABLE,
+              0,
+              "%s. Use a role that may, or run `tablelog purge %s` to cover only that directory"
+                  .formatted(NamedDirectories.describeDenial(name), reference)));
+      return false;
+    }
     boolean isComplete = true;
-    for (String other : NamedDirectories.listDroppedDirectories(catalog, name)) {
-      if (other.equals(directory)) {
-        continue;
-      }
+    for (String other : directories.get()) {
       String otherReference = TableNames.referToDirectory(other);
       PurgeResult result =
           new PurgeJob(

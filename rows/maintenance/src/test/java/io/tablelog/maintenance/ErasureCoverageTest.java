@@ -28,6 +28,7 @@ import io.tablelog.storage.ListPage;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -36,6 +37,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -170,6 +172,55 @@ class ErasureCoverageTest extends WarehouseTest {
     elapsedTime = Duration.ofDays(8);
     assertThat(purgeTable(NO_RETENTION).complete()).isTrue();
     assertThat(store.headObject(key).join()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namedWorkerCompactsWithoutAccessToTheCatalog(boolean wasRenamed) throws Exception {
+    if (wasRenamed) {
+      catalog.renameTable("t", "former");
+      catalog.renameTable("former", "t");
+    }
+    appendFiles(0, 20, 1);
+    reopenCatalogWithTableRole();
+
+    MaintenanceWorker worker = createWorker(Optional.of("t"));
+    assertThat(worker.runOnce()).map(MaintenanceStatus::table).containsExactly("t");
+    assertThat(listFiles(0)).hasSizeLessThan(20);
+
+    appendFiles(1, 20, 1);
+    createWorker(Optional.of("t")).startMaintenance();
+    waitUntil(() -> listFiles(1).size() < 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeWithoutAccessToTheCatalogIsCompleteOnlyIfNoOtherDirectoryHadTheName(
+      boolean hasDroppedNamesake) throws Exception {
+    appendFiles(0, 1, 100);
+    deleteRow(7);
+    String key = getKey(listFiles(0).get(0));
+    if (hasDroppedNamesake) {
+      catalog.renameTable("t", "former");
+      catalog.createTable("t", DEFINITION);
+      catalog.dropTable("t");
+      catalog.renameTable("former", "t");
+    }
+    reopenCatalogWithTableRole();
+
+    PurgeResult result = purgeTable(NO_RETENTION);
+
+    assertThat(store.headObject(key).join()).isEmpty();
+    assertThat(result.complete()).isEqualTo(!hasDroppedNamesake);
+    assertThat(result.delays())
+        .hasSize(hasDroppedNamesake ? 1 : 0)
+        .allMatch(delay -> delay.cause() == ErasureDelay.Cause.DROPPED_TABLE)
+        .allMatch(delay -> delay.message().contains("`tablelog purge t/`"));
+    assertThat(
+            createWorker(Optional.empty())
+                .purgeTable("t/", Predicates.alwaysTrue(), NO_RETENTION)
+                .complete())
+        .isTrue();
   }
 
   @Test
@@ -384,6 +435,24 @@ class ErasureCoverageTest extends WarehouseTest {
   private void reopenCatalog() {
     catalog.close();
     catalog = openCatalog(Catalog.builder().setObjectStore(store), clock);
+    table = catalog.loadTable("t");
+  }
+
+  /** Reopens the catalog with a store that denies each key outside {@code t/}. */
+  private void reopenCatalogWithTableRole() {
+    ObjectStore restricted =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                method.getReturnType() == CompletableFuture.class
+                        && arguments != null
+                        && arguments[0] instanceof String key
+                        && !key.startsWith("t/")
+                    ? CompletableFuture.failedFuture(
+                        new StorageException(key, "HTTP 403 AccessDenied", false, null))
+                    : method.invoke(store, arguments));
+    catalog.close();
+    catalog = openCatalog(Catalog.builder().setObjectStore(restricted), clock);
     table = catalog.loadTable("t");
   }
 
