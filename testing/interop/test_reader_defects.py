@@ -1,9 +1,12 @@
 """Defects of readers. The README lists by name those that the export cannot avoid."""
 
+import json
 from datetime import UTC, datetime
 
 import polars
 import pyarrow
+import pyarrow.fs
+import pyarrow.parquet
 import pytest
 from pyiceberg.exceptions import ResolveError
 
@@ -70,6 +73,44 @@ def test_count_of_an_inequality_omits_a_null_partition(warehouse):
 def test_imported_int96_beyond_the_nanosecond_range(warehouse):
     rows = warehouse.load_table("validity").scan().to_arrow()
     assert rows["valid_to"][0].as_py().year == 9999
+
+
+@mark_known_bug("iceberg-pyiceberg-reads-empty-string-in-null-partition")
+def test_migrated_null_partition_that_stores_an_empty_string(warehouse, tmp_path):
+    path = tmp_path / "0.parquet"
+    pyarrow.parquet.write_table(pyarrow.table({"id": [1], "country": [""]}), path)
+    fields = [
+        {"name": name, "type": type_name, "nullable": True, "metadata": {}}
+        for name, type_name in (("id", "long"), ("country", "string"))
+    ]
+    actions = {
+        "protocol": {"minReaderVersion": 1, "minWriterVersion": 2},
+        "metaData": {
+            "id": "1",
+            "format": {"provider": "parquet", "options": {}},
+            "schemaString": json.dumps({"type": "struct", "fields": fields}),
+            "partitionColumns": ["country"],
+            "configuration": {},
+        },
+        "add": {
+            "path": path.name,
+            "partitionValues": {"country": None},
+            "size": path.stat().st_size,
+            "modificationTime": 0,
+            "dataChange": True,
+        },
+    }
+    commit = "\n".join(json.dumps({name: action}) for name, action in actions.items())
+    store = pyarrow.fs.S3FileSystem(
+        endpoint_override=warehouse.catalog.properties["s3.endpoint"],
+        region=warehouse.catalog.properties["s3.region"],
+    )
+    contents = {path.name: path.read_bytes(), f"_delta_log/{0:020}.json": commit.encode()}
+    for key, content in contents.items():
+        with store.open_output_stream(f"tablelog/delta/countries/{key}") as output:
+            output.write(content)
+    warehouse.run_command("migrate", "countries", "s3://tablelog/delta/countries")
+    assert warehouse.load_table("countries").scan().to_arrow()["country"].to_pylist() == [None]
 
 
 def test_negative_zero_equals_zero(warehouse, spark):

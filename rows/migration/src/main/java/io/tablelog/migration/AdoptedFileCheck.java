@@ -1,8 +1,10 @@
 package io.tablelog.migration;
 
+import com.google.common.collect.Streams;
 import io.tablelog.client.MigrationStep;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
+import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.migration.source.SourceStorage;
 import java.util.List;
@@ -16,9 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 record AdoptedFileCheck(Table table, SourceStorage storage, MigrationOptions options) {
   /** Returns a warning for each kind of fault, with one example. */
-  List<String> checkFiles() {
+  List<String> checkFiles(MigrationSource.Format format) {
     Snapshot head = table.getSnapshot();
-    FileChecks checks = new FileChecks(storage, head.getDefinition(), !options.inspectsSample);
+    FileChecks checks =
+        new FileChecks(storage, head.getDefinition(), format, !options.inspectsSample);
     AtomicReference<@Nullable String> wrongStatistics = new AtomicReference<>();
     AtomicReference<@Nullable String> refusal = new AtomicReference<>();
     FileDifference.visitTableFiles(
@@ -42,7 +45,7 @@ record AdoptedFileCheck(Table table, SourceStorage storage, MigrationOptions opt
     if (!definition.equals(head.getDefinition())) {
       MigrationStep.commitStoredNames(head, definition);
     }
-    return Stream.concat(
+    return Streams.concat(
             Stream.ofNullable(wrongStatistics.get())
                 .map(
                     path ->
@@ -52,7 +55,8 @@ record AdoptedFileCheck(Table table, SourceStorage storage, MigrationOptions opt
                 .map(
                     message ->
                         "Readers may give wrong results until you copy the rows with CREATE TABLE ... AS SELECT, because "
-                            + message))
+                            + message),
+            checks.streamPartitionWarnings())
         .toList();
   }
 }

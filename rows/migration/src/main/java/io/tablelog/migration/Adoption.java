@@ -195,7 +195,8 @@ record Adoption(
               .formatted(adopted.getRoot(), adopted.getSnapshotId()));
     }
     if (adopted.getInspectionRevision() < FileChecks.REVISION) {
-      warnings.addAll(new AdoptedFileCheck(table, storage, options).checkFiles());
+      warnings.addAll(
+          new AdoptedFileCheck(table, storage, options).checkFiles(adopted.getFormat()));
     }
     if (followed.getIsInCatalog() && !options.catalogProperties.isEmpty()) {
       warnings.addAll(

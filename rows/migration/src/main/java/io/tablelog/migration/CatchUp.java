@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a table, which need not exist, from its head to the current state of its source. */
@@ -160,7 +161,8 @@ final class CatchUp {
       }
       // The statistics of a reassigned name are wrong, whatever the user has declared.
       FileChecks checks =
-          new FileChecks(storage, definition, !options.inspectsSample || reassignsNames);
+          new FileChecks(
+              storage, definition, next.getFormat(), !options.inspectsSample || reassignsNames);
       List<DataFile> removed = collectChanges(spool, checks, verifiesFiles, rechecksFiles);
       Map<FileProfile.Defect, String> defects = checks.finishChecks();
       definition = checks.addStoredNames();
@@ -174,13 +176,15 @@ final class CatchUp {
             definition.withProperties(Map.of(TableProperties.ICEBERG_SERVER_PLANNING, "true"));
       }
       List<String> warnings =
-          defects.values().stream()
-              .distinct()
-              .sorted()
-              .map(
-                  example ->
-                      "Iceberg's Java readers are restricted until such files are rewritten: "
-                          + example)
+          Stream.concat(
+                  defects.values().stream()
+                      .distinct()
+                      .sorted()
+                      .map(
+                          example ->
+                              "Iceberg's Java readers are restricted until such files are rewritten: "
+                                  + example),
+                  checks.streamPartitionWarnings())
               .toList();
       long addedCount = spool.getRemainingCount();
       if (head != null

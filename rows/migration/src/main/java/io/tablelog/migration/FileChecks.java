@@ -30,9 +30,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -52,6 +54,7 @@ final class FileChecks {
 
   private final SourceStorage storage;
   private final TableDefinition definition;
+  private final MigrationSource.Format format;
   private final boolean inspectsAll;
 
   /** The files with the lowest path hashes. */
@@ -65,7 +68,15 @@ final class FileChecks {
 
   private volatile boolean hasUndeclaredField;
 
-  FileChecks(SourceStorage storage, TableDefinition definition, boolean inspectsAll) {
+  /** For each column, a file that stores a non-null value in its null partition. */
+  private final Map<String, String> pathsByConvertedColumn = new ConcurrentSkipListMap<>();
+
+  FileChecks(
+      SourceStorage storage,
+      TableDefinition definition,
+      MigrationSource.Format format,
+      boolean inspectsAll) {
+    this.format = format;
     this.storage = storage;
     this.definition = definition;
     this.inspectsAll = inspectsAll;
@@ -136,6 +147,15 @@ final class FileChecks {
                 "the source's statistics of file %s contradict its rows; omit --inspect-sample, so that they are corrected",
                 source.file().getPhysicalPath()));
     return examplesByDefect;
+  }
+
+  /** Returns a warning for each column whose stored values Delta has converted to null. */
+  Stream<String> streamPartitionWarnings() {
+    return pathsByConvertedColumn.entrySet().stream()
+        .map(
+            entry ->
+                "Delta and Tablelog read null in partition column '%s' of files such as %s, but pyiceberg returns the stored value, such as '', until you run `tablelog compact --all` after the adoption"
+                    .formatted(entry.getKey(), entry.getValue()));
   }
 
   /** Clears each guarantee of {@code source} that the checked files do not keep. */
@@ -226,7 +246,9 @@ final class FileChecks {
               footer,
               readsValues
                   && !profile.columnsByDefect().containsKey(FileProfile.Defect.NAN_OUTSIDE_BOUNDS));
-      values.checkPartition();
+      values
+          .checkPartition(format == MigrationSource.Format.DELTA)
+          .forEach(column -> pathsByConvertedColumn.putIfAbsent(column, path));
       return checkStatistics.apply(values);
     } catch (IllegalArgumentException | ArithmeticException e) {
       throw new IllegalArgumentException("in file " + path + ", " + e.getMessage(), e);

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tablelog.client.Catalog;
+import io.tablelog.core.expression.Predicates;
 import io.tablelog.maintenance.TableRepair;
 import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +42,32 @@ class MigratedRepairTest extends MigrationTestBase {
     assertThat(new TableRepair(catalog, NAME).runRepair().filesWithoutStatisticsCount()).isZero();
 
     source.assertSameRows(loadTable());
+  }
+
+  @Test
+  void rebuildsANullPartitionWhoseFileStoresAnEmptyString() throws IOException {
+    DeltaTestSource source = (DeltaTestSource) createSource("delta");
+    source.setMetadata(
+        List.of(
+            DeltaTestSource.createColumn("country", "string", Map.of()),
+            DeltaTestSource.createColumn("part", "integer", Map.of())),
+        List.of("country", "part"),
+        Map.of());
+    for (String part : List.of("1", "2")) {
+      source.appendQuery(
+          "SELECT '' AS country, %s AS part".formatted(part),
+          Map.of("country", "", "part", part),
+          "{}");
+    }
+    migrateSource(source);
+    adoptSource(source);
+    deletePartition(2);
+    deleteBaselineAndCheckpoints();
+
+    assertThat(new TableRepair(catalog, NAME).runRepair().filesWithoutStatisticsCount()).isZero();
+
+    assertThat(TestSource.readRows(loadTable(), Predicates.alwaysTrue()))
+        .containsExactly(Arrays.asList(null, 1));
   }
 
   @Test

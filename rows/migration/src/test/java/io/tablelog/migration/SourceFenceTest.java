@@ -13,6 +13,7 @@ import io.tablelog.migration.TestSource.ModelFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DataFiles;
@@ -20,6 +21,7 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the source's writers and owners can still do during and after an adoption. */
@@ -55,6 +57,51 @@ class SourceFenceTest extends MigrationTestBase {
                 Migration.migrateTable(
                     catalog, "second", source.getLocation(), source.createOptions()))
         .hasMessageContaining("has adopted it");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "true, true"})
+  void fencesTheSourceIfTheDefaultLocationIsUnwritable(
+      boolean hasUnsupportedScheme, boolean isRenamed) throws IOException {
+    IcebergTestSource source = (IcebergTestSource) createSource("iceberg2");
+    Path dataFile = source.appendFile(1).path();
+    migrateSource(source);
+    if (isRenamed) {
+      source.catalog.renameTable(SOURCE_NAME, FENCED_NAME);
+    }
+    MigrationOptions options =
+        createWarehouseOptions(
+            source, hasUnsupportedScheme ? "hdfs:///warehouse" : dataFile.toString());
+
+    assertThat(Migration.adoptTable(catalog, NAME, options).warnings()).isEmpty();
+
+    var fence = source.catalog.loadTable(SOURCE_NAME);
+    assertThat(fence.location()).isEqualTo(source.root + "/_tablelog_fence");
+    assertThatThrownBy(fence::locationProvider).hasMessageContaining("AdoptedByTablelog");
+    source.assertSameRows(loadTable());
+  }
+
+  @Test
+  void needsForceIfNoLocationOfTheFenceIsWritable() throws IOException {
+    IcebergTestSource source = (IcebergTestSource) createSource("iceberg2");
+    source.appendFile(1);
+    migrateSource(source);
+    Files.createFile(source.root.resolve("_tablelog_fence"));
+    MigrationOptions options = createWarehouseOptions(source, "hdfs:///warehouse");
+
+    assertThatThrownBy(() -> Migration.adoptTable(catalog, NAME, options))
+        .hasMessageContaining("--force");
+    assertThat(source.catalog.listTables(SOURCE_NAME.namespace())).containsExactly(SOURCE_NAME);
+
+    Migration.adoptTable(catalog, NAME, options.setForced(true));
+    source.assertSameRows(loadTable());
+  }
+
+  private static MigrationOptions createWarehouseOptions(TestSource source, String warehouse) {
+    MigrationOptions options = source.createOptions();
+    Map<String, String> properties = new HashMap<>(options.catalogProperties);
+    properties.put("warehouse", warehouse);
+    return options.setCatalogProperties(properties);
   }
 
   @Test

@@ -29,6 +29,7 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -136,6 +137,46 @@ class UntrustedSourceTest extends MigrationTestBase {
 
     assertThatThrownBy(() -> migrateSource(delta))
         .hasMessageContaining("column 'part' has a value outside");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"string, ''", "binary, ''", "string, __HIVE_DEFAULT_PARTITION__"})
+  void readsStoredValuesThatDeltaConvertsToNull(String type, String text) {
+    partitionByCountry(type);
+    migrateSource(delta);
+    delta.appendQuery(
+        "SELECT range AS id, if(range = 1, NULL, '%s')::%s AS country FROM range(3)"
+            .formatted(text, type),
+        Map.of("country", ""),
+        "{}");
+
+    assertThat(migrateSource(delta).warnings()).singleElement().asString().contains("pyiceberg");
+    adoptSource(delta);
+
+    assertThat(TestSource.readRows(loadTable(), Predicates.isNull("country")))
+        .containsExactlyInAnyOrder(
+            Arrays.asList(0L, null), Arrays.asList(1L, null), Arrays.asList(2L, null));
+    assertThat(countRows(Predicates.isNotNull("country"))).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"de, ''", "'', de"})
+  void refusesAStoredStringOutsideThePartition(String storedText, String partitionText) {
+    partitionByCountry("string");
+    delta.appendQuery(
+        "SELECT 1::BIGINT AS id, '%s' AS country".formatted(storedText),
+        Map.of("country", partitionText),
+        "{}");
+
+    assertThatThrownBy(() -> migrateSource(delta))
+        .hasMessageContaining("column 'country' has a value outside");
+  }
+
+  private void partitionByCountry(String type) {
+    delta.setMetadata(
+        List.of(createColumn("id", "long", Map.of()), createColumn("country", type, Map.of())),
+        List.of("country"),
+        Map.of());
   }
 
   @ParameterizedTest

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads partition values from directory names of the form {@code column=value}. */
 public final class HivePaths {
-  private static final String NULL_TEXT = "__HIVE_DEFAULT_PARTITION__";
+  static final String NULL_TEXT = "__HIVE_DEFAULT_PARTITION__";
 
   private HivePaths() {}
 

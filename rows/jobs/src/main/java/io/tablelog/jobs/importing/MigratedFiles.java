@@ -1,5 +1,6 @@
 package io.tablelog.jobs.importing;
 
+import com.google.common.collect.ImmutableSet;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
@@ -17,6 +18,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Describes a file again as a migration did, without the metadata of its source. */
 public final class MigratedFiles {
@@ -55,10 +57,12 @@ public final class MigratedFiles {
         ValueChecks values = new ValueChecks(stores, definition, file.build(), footer, lacksNan);
         for (PartitionSpec spec : definition.getPartitioning().specs()) {
           try {
-            file.setPartition(readPartition(values, spec, key, timeZone));
-            descriptions.add(
-                new ValueChecks(stores, definition, file.build(), footer, lacksNan)
-                    .correctStatistics());
+            for (Partition partition : listPartitions(values, spec, key, timeZone)) {
+              file.setPartition(partition);
+              descriptions.add(
+                  new ValueChecks(stores, definition, file.build(), footer, lacksNan)
+                      .correctStatistics());
+            }
           } catch (IllegalArgumentException | DamagedObjectException ignored) {
             // The file was described under another definition or specification.
           }
@@ -68,9 +72,11 @@ public final class MigratedFiles {
     return descriptions;
   }
 
-  private static Partition readPartition(
+  /** Returns the file's partition in an Iceberg source, and in a Delta source if that differs. */
+  private static Set<Partition> listPartitions(
       ValueChecks values, PartitionSpec spec, String key, ZoneId timeZone) {
-    Partition partition = Partition.EMPTY;
+    Partition icebergPartition = Partition.EMPTY;
+    Partition deltaPartition = Partition.EMPTY;
     for (PartitionField field : spec.fields()) {
       Field column = values.definition().getSchema().getField(field.sourceId());
       Value value =
@@ -78,9 +84,13 @@ public final class MigratedFiles {
               ? values.readFirstValue(column)
               : HivePaths.parseValue(
                   column, getDirectoryText(values.definition(), column, key), timeZone);
-      partition = partition.appendValue(field, value == null ? null : field.applyTransform(value));
+      Value transformed = value == null ? null : field.applyTransform(value);
+      icebergPartition = icebergPartition.appendValue(field, transformed);
+      deltaPartition =
+          deltaPartition.appendValue(
+              field, ValueChecks.isConvertedToNull(column, value) ? null : transformed);
     }
-    return partition;
+    return ImmutableSet.of(icebergPartition, deltaPartition);
   }
 
   private static String getDirectoryText(TableDefinition definition, Field column, String key) {

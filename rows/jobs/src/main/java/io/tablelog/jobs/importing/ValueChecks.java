@@ -9,6 +9,7 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PartitionField;
+import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.StatisticsPolicy;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
@@ -20,9 +21,11 @@ import io.tablelog.parquet.format.ParquetFooter;
 import io.tablelog.parquet.read.DataFileReader;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.FileStores;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -39,8 +42,16 @@ public record ValueChecks(
     DataFile file,
     ParquetFooter footer,
     boolean lacksNan) {
-  /** Throws {@link IllegalArgumentException} if a row lies outside the file's partition. */
-  public void checkPartition() {
+  private static final Value NULL_DIRECTORY_VALUE = Value.ofString(HivePaths.NULL_TEXT);
+
+  /**
+   * Throws {@link IllegalArgumentException} if a row lies outside the file's partition.
+   *
+   * @param isDelta whether a null partition may store the values that Delta converts to null
+   * @return the names of the columns that store such a value
+   */
+  public Set<String> checkPartition(boolean isDelta) {
+    Set<String> convertedColumns = new LinkedHashSet<>();
     List<PartitionField> fields = file.getPartition().getSpec().fields();
     for (int index = 0; index < fields.size(); index++) {
       PartitionField field = fields.get(index);
@@ -52,13 +63,26 @@ public record ValueChecks(
       }
       visitValues(
           column,
-          value ->
+          value -> {
+            if (isDelta && expected == null && isConvertedToNull(column, value)) {
+              convertedColumns.add(column.name());
+            } else {
               checkArgument(
                   Objects.equals(value == null ? null : field.applyTransform(value), expected),
                   "column '%s' has a value outside the file's partition %s; rewrite the file in the source",
                   column.name(),
-                  field.formatTerm(definition.getSchema())));
+                  field.formatTerm(definition.getSchema()));
+            }
+          });
     }
+    return convertedColumns;
+  }
+
+  /** Returns whether Delta assigns the non-null {@code value} to the null partition. */
+  static boolean isConvertedToNull(Field column, @Nullable Value value) {
+    return value != null
+        && (column.type() == PrimitiveType.STRING || column.type() == PrimitiveType.BINARY)
+        && (value.getByteCount() == 0 || value.equals(NULL_DIRECTORY_VALUE));
   }
 
   /** Returns whether the declared statistics hold for all stored rows. */

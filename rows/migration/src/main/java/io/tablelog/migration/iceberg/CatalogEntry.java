@@ -32,6 +32,7 @@ import org.apache.iceberg.exceptions.RESTException;
 import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTSessionCatalog;
 import org.apache.iceberg.rest.RESTUtil;
+import org.apache.iceberg.util.LocationUtil;
 
 /**
  * A table of an Iceberg catalog. A rename fences it, because each commit names its table. A {@link
@@ -134,7 +135,7 @@ public record CatalogEntry(
    * Creates the fence table first, so that a refusal changes nothing and the name is free briefly.
    */
   private void renameSource(Catalog catalog) {
-    FenceTable.createTable(catalog, getSpareName());
+    createSpareTable(catalog, name);
     try {
       catalog.renameTable(TableIdentifier.parse(name), TableIdentifier.parse(getFencedName()));
     } catch (RuntimeException e) {
@@ -151,7 +152,7 @@ public record CatalogEntry(
 
   private void occupyName(Catalog catalog) {
     if (findMetadata(catalog, name).isEmpty()) {
-      FenceTable.createTable(catalog, getSpareName());
+      createSpareTable(catalog, getFencedName());
       try {
         catalog.renameTable(getSpareName(), TableIdentifier.parse(name));
       } catch (AlreadyExistsException | NoSuchTableException ignored) {
@@ -162,6 +163,20 @@ public record CatalogEntry(
         findMetadata(catalog, name).filter(FenceTable::isFenceTable).isPresent(),
         "Another Iceberg table has taken the name %s since the fence, and its rows are not migrated. Stop its writers, rename it, and run adopt again; then insert its rows",
         name);
+  }
+
+  /**
+   * Creates the fence table in the catalog's default location. If that is not writable, it uses the
+   * location of the table {@code sourceName}, which an adoption must write anyway.
+   */
+  private void createSpareTable(Catalog catalog, String sourceName) {
+    try {
+      FenceTable.createTable(catalog, getSpareName(), /* location= */ null);
+    } catch (ForbiddenException e) {
+      String root = findMetadata(catalog, sourceName).orElseThrow(() -> e).location();
+      FenceTable.createTable(
+          catalog, getSpareName(), LocationUtil.stripTrailingSlash(root) + "/_tablelog_fence");
+    }
   }
 
   /** Returns whether the request has had no effect, and would be refused again. */

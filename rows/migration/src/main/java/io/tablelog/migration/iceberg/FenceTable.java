@@ -16,6 +16,7 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.Catalog;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /** An Iceberg table on which every read and write fails, and which holds a fenced source's name. */
 final class FenceTable {
@@ -35,8 +36,10 @@ final class FenceTable {
   /**
    * Idempotent. A new data file fails on the location provider, which a replacement keeps. A scan,
    * and a commit of files that were written earlier, fail on its manifest list.
+   *
+   * @param location the table's location, or null for the catalog's default
    */
-  static void createTable(Catalog catalog, TableIdentifier name) {
+  static void createTable(Catalog catalog, TableIdentifier name, @Nullable String location) {
     Table table =
         catalog.tableExists(name)
             ? catalog.loadTable(name)
@@ -45,6 +48,7 @@ final class FenceTable {
                 new Schema(
                     Types.NestedField.required(1, "adopted_by_tablelog", Types.BooleanType.get())),
                 PartitionSpec.unpartitioned(),
+                location,
                 Map.of(
                     TableProperties.FORMAT_VERSION, "2",
                     TableProperties.WRITE_LOCATION_PROVIDER_IMPL, LOCATION_PROVIDER,

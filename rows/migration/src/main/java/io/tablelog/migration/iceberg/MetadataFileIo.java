@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.tablelog.migration.source.SeekableBytes;
 import io.tablelog.migration.source.SourceStorage;
 import io.tablelog.parquet.store.FileStores;
+import io.tablelog.storage.StorageException;
 import java.io.ByteArrayOutputStream;
 import java.util.Map;
+import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
@@ -129,7 +131,16 @@ public final class MetadataFileIo implements FileIO {
 
         @Override
         public void close() {
-          storage.putContent(location, content.toByteArray());
+          try {
+            storage.putContent(location, content.toByteArray());
+          } catch (IllegalArgumentException | StorageException e) {
+            if (e instanceof StorageException failure && failure.isRetryable()) {
+              throw e;
+            }
+            // A REST catalog, which writes the file itself, reports a denied location with this
+            // type.
+            throw new ForbiddenException(e, "cannot write metadata file: %s", e.getMessage());
+          }
         }
       };
     }
