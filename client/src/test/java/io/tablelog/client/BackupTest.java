@@ -28,9 +28,11 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -757,24 +759,34 @@ class BackupTest extends DirectModeFixture {
 
   /** Copies table {@code name}, and runs {@code action} before each write of a selected key. */
   private void copyWithPause(String name, Predicate<String> isSelected, Runnable action) {
+    // A hedged write of the selected key waits too, or the copier would finish during the action.
+    Map<String, CompletableFuture<Void>> pauses = new ConcurrentHashMap<>();
     copyTable(
         name,
         Reflection.newProxy(
             ObjectStore.class,
             (proxy, method, arguments) -> {
-              if (!method.getName().matches("putObject|createIfAbsent|replaceIfMatch")
-                  || !isSelected.test((String) arguments[0])) {
+              if (!method.getName().matches("putObject|createIfAbsent|replaceIfMatch")) {
                 return method.invoke(targetStore, arguments);
               }
-              return CompletableFuture.runAsync(action, task -> new Thread(task).start())
-                  .thenCompose(
-                      unused -> {
-                        try {
-                          return (CompletableFuture<?>) method.invoke(targetStore, arguments);
-                        } catch (ReflectiveOperationException e) {
-                          throw new LinkageError(e.getMessage(), e);
-                        }
-                      });
+              CompletableFuture<Void> pause =
+                  pauses.computeIfAbsent(
+                      (String) arguments[0],
+                      key ->
+                          isSelected.test(key)
+                              ? CompletableFuture.runAsync(action, task -> new Thread(task).start())
+                              : null);
+              if (pause == null) {
+                return method.invoke(targetStore, arguments);
+              }
+              return pause.thenCompose(
+                  unused -> {
+                    try {
+                      return (CompletableFuture<?>) method.invoke(targetStore, arguments);
+                    } catch (ReflectiveOperationException e) {
+                      throw new LinkageError(e.getMessage(), e);
+                    }
+                  });
             }));
   }
 
