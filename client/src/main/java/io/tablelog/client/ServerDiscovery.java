@@ -2,6 +2,7 @@ package io.tablelog.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tablelog.client.StoreIdentity.ListedServerGuard;
 import io.tablelog.core.catalog.CatalogLog;
 import io.tablelog.core.catalog.CatalogState;
 import io.tablelog.core.routing.ServerConnection;
@@ -44,7 +45,7 @@ final class ServerDiscovery {
   private final AsyncCatalog catalog;
   private final CatalogLog log;
   private final ServerRouter router;
-  private final Function<String, ServerConnection> connectServer;
+  private final Function<String, ListedServerGuard> connectServer;
   private final Scheduler scheduler;
   private final Duration requestTimeout;
   private final Set<String> configuredAddresses;
@@ -66,7 +67,7 @@ final class ServerDiscovery {
   ServerDiscovery(
       AsyncCatalog catalog,
       ServerRouter router,
-      Function<String, ServerConnection> connectServer,
+      Function<String, ListedServerGuard> connectServer,
       Scheduler scheduler,
       Duration requestTimeout,
       boolean hasToken) {
@@ -216,8 +217,8 @@ final class ServerDiscovery {
   private void recheckServer(String address, boolean hasListedServers) {
     denyingAddresses.remove(address);
     Futures.observeOutcome(
-        Futures.callOperation(() -> connectServer.apply(address).pingServer(PING_TIMEOUT)),
-        uptime -> {},
+        Futures.callOperation(() -> connectServer.apply(address).verifyServer(PING_TIMEOUT)),
+        isProven -> {},
         failure -> {
           if (isDenial(failure)) {
             scheduler.execute(
@@ -287,9 +288,9 @@ final class ServerDiscovery {
     }
     return Futures.callOperation(
             () -> {
-              ServerConnection connection = connectServer.apply(address);
+              ListedServerGuard connection = connectServer.apply(address);
               return connection
-                  .pingServer(PING_TIMEOUT)
+                  .verifyServer(PING_TIMEOUT)
                   .thenRunAsync(
                       () -> {
                         router.addServer(address, new ListedConnection(address, connection));

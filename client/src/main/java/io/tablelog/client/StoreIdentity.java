@@ -17,6 +17,7 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.ServiceException.Code;
+import io.tablelog.core.service.TableNames;
 import io.tablelog.core.service.TableRequest;
 import io.tablelog.protocol.Acknowledgement;
 import io.tablelog.storage.ObjectStore;
@@ -57,48 +58,93 @@ final class StoreIdentity {
     return new GuardedConnection(connection);
   }
 
-  /**
-   * Returns a view of {@code connection} that denies every call unless the server proves that it
-   * writes to this client's store. A copy of a warehouse also lists the servers of its original.
-   */
-  ServerConnection guardListedConnection(
+  ListedServerGuard guardListedConnection(
       ServerConnection connection,
       Function<Duration, CompletableFuture<Acknowledgement>> requestProof) {
-    return new ServerConnection() {
-      private @Nullable CompletableFuture<Boolean> proof;
+    return new ListedServerGuard(connection, requestProof);
+  }
 
-      @Override
-      public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
-        CompletableFuture<Boolean> checked = checkOnce(EARLY_READ_TIMEOUT);
-        return checked.isDone() && !checked.isCompletedExceptionally()
-            ? connection.sendRequest(request, context)
-            : checked.thenCompose(unused -> connection.sendRequest(request, context));
-      }
+  /**
+   * Denies commits unless the server proves that it writes to this client's store. A copy of a
+   * warehouse also lists the servers of its original. The proof needs a write, so a read may
+   * instead show that both stores have the same head of its table.
+   */
+  final class ListedServerGuard implements ServerConnection {
+    private final ServerConnection connection;
+    private final Function<Duration, CompletableFuture<Acknowledgement>> requestProof;
+    private @Nullable CompletableFuture<Boolean> proof;
 
-      @Override
-      public CompletableFuture<Optional<Duration>> pingServer(Duration timeout) {
-        return connection
-            .pingServer(timeout)
-            .thenCompose(uptime -> checkOnce(timeout).thenApply(unused -> uptime));
-      }
+    private ListedServerGuard(
+        ServerConnection connection,
+        Function<Duration, CompletableFuture<Acknowledgement>> requestProof) {
+      this.connection = connection;
+      this.requestProof = requestProof;
+    }
 
-      private synchronized CompletableFuture<Boolean> checkOnce(Duration timeout) {
-        if (proof == null || proof.isCompletedExceptionally()) {
-          Supplier<CompletableFuture<Boolean>> check =
-              () -> requestProof.apply(timeout).thenCompose(StoreIdentity.this::compareProof);
-          // A delayed write of the server can overwrite a newer number.
-          proof =
-              Futures.recoverFailure(
-                  Futures.callOperation(check),
-                  ServiceException.class,
-                  failure ->
-                      failure.getCode() == Code.PERMISSION_DENIED
-                          ? check.get()
-                          : failedFuture(failure));
-        }
-        return proof;
+    @Override
+    public <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context) {
+      CompletableFuture<Boolean> checked = checkOnce(EARLY_READ_TIMEOUT);
+      if (checked.isDone() && !checked.isCompletedExceptionally()) {
+        return connection.sendRequest(request, context);
       }
-    };
+      if (request instanceof TableRequest.Commit) {
+        return checked.thenCompose(unused -> connection.sendRequest(request, context));
+      }
+      CompletableFuture<R> response = connection.sendRequest(request, context);
+      if (request.getTable().equals(TableNames.CATALOG_DIRECTORY)) {
+        // The response holds only the caller's rights.
+        return response;
+      }
+      // The comparison follows the read, so the compared log includes whatever the read has seen.
+      return response
+          .handle((result, failure) -> null)
+          .thenCompose(unused -> hasEqualHead(request.getTable(), context))
+          .thenCompose(isEqual -> isEqual ? response : checked.thenCompose(unused -> response));
+    }
+
+    @Override
+    public CompletableFuture<Optional<Duration>> pingServer(Duration timeout) {
+      return connection.pingServer(timeout);
+    }
+
+    /** Fails unless the server accepts a ping and proves its store. */
+    CompletableFuture<Boolean> verifyServer(Duration timeout) {
+      return connection.pingServer(timeout).thenCompose(uptime -> checkOnce(timeout));
+    }
+
+    /** Yields false if this client's log of {@code table} differs, is longer, or is unreadable. */
+    private CompletableFuture<Boolean> hasEqualHead(String table, RequestContext context) {
+      ReadRequest read = ReadRequest.newBuilder().setTable(table).build();
+      return connection
+          .sendRequest(new TableRequest.SnapshotRead(read, false), context)
+          .thenCompose(
+              head ->
+                  (head.getLogSequence() == 0
+                          ? completedFuture(true)
+                          : compareLogObject(table, head))
+                      .thenCombine(
+                          warehouse.headObject(
+                              table + "/" + LogFile.getKey(head.getLogSequence() + 1)),
+                          (isStored, successor) -> isStored && successor.isEmpty())
+                      .exceptionally(failure -> false));
+    }
+
+    private synchronized CompletableFuture<Boolean> checkOnce(Duration timeout) {
+      if (proof == null || proof.isCompletedExceptionally()) {
+        Supplier<CompletableFuture<Boolean>> check =
+            () -> requestProof.apply(timeout).thenCompose(StoreIdentity.this::compareProof);
+        // A delayed write of the server can overwrite a newer number.
+        proof =
+            Futures.recoverFailure(
+                Futures.callOperation(check),
+                ServiceException.class,
+                failure ->
+                    failure.getCode() == Code.PERMISSION_DENIED
+                        ? check.get()
+                        : failedFuture(failure));
+      }
+      return proof;
+    }
   }
 
   /** Yields false if there is no proof, as from a server of an earlier release. */

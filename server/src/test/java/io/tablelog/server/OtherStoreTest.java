@@ -12,6 +12,9 @@ import io.tablelog.client.CatalogBuilder;
 import io.tablelog.client.Committed;
 import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
+import io.tablelog.client.TableNotFoundException;
+import io.tablelog.client.TableUnavailableException;
+import io.tablelog.client.TablelogException;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.server.access.TlsFiles;
@@ -26,6 +29,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import okhttp3.tls.HeldCertificate;
@@ -203,21 +207,13 @@ class OtherStoreTest extends ServerFixture {
   void sendsNothingToTheListedServerOfTheOriginal(boolean hasToken, @TempDir Path directory)
       throws Exception {
     closeLater(configureClient().build()).createTable(TABLE, DEFINITION);
-    HeldCertificate certificate =
-        new HeldCertificate.Builder().addSubjectAlternativeName("127.0.0.1").rsa2048().build();
-    Path chain = Files.writeString(directory.resolve("chain.pem"), certificate.certificatePem());
-    Path key = Files.writeString(directory.resolve("key.pem"), certificate.privateKeyPkcs8Pem());
-    TableServer server =
-        startServer(configureServer().setTls(new TlsFiles(chain, key)).setRegistersAddress(true));
+    Path chain = directory.resolve("chain.pem");
+    TableServer server = startListedServer(store, chain);
     Catalog original =
         closeLater(configureClient().setTrustedCertificates(chain).setToken("secret").build());
     waitUntil(() -> original.listServers().contains(server.getAddress()));
     assertThat(original.listTables()).containsExactly(TABLE);
-    ObjectStore other = createOtherStore(/* isCopy= */ false);
-    for (ObjectInfo object : store.listObjects("", "").join().objects()) {
-      byte[] bytes = store.getObject(object.key()).join().orElseThrow().bytes();
-      other.putObject(object.key(), bytes).join();
-    }
+    ObjectStore other = copyWarehouse();
     CatalogBuilder builder = configureClient().setTrustedCertificates(chain).setObjectStore(other);
     Catalog copy = closeLater((hasToken ? builder.setToken("secret") : builder).build());
 
@@ -229,6 +225,82 @@ class OtherStoreTest extends ServerFixture {
     }
 
     assertThat(original.listTables()).containsExactly(TABLE);
+  }
+
+  /** The server's writes of a proof either fail or never complete. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsWithoutAProofOnlyWhileTheHeadsAreEqual(boolean isStalled, @TempDir Path directory)
+      throws Exception {
+    Catalog direct = closeLater(configureClient().setServers(List.of("none")).build());
+    Table table = direct.createTable(TABLE, DEFINITION);
+    appendBatch(table, "loader", 1);
+    ObjectStore failing =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("putObject")
+                  && ((String) arguments[0]).contains("/store_proofs/")) {
+                return isStalled
+                    ? new CompletableFuture<>()
+                    : CompletableFuture.failedFuture(new StorageException("HTTP 507", true));
+              }
+              return method.invoke(store, arguments);
+            });
+    Path chain = directory.resolve("chain.pem");
+    TableServer server = startListedServer(failing, chain);
+    waitUntil(() -> direct.listServers().contains(server.getAddress()));
+    ObjectStore other = copyWarehouse();
+    Supplier<CatalogBuilder> configureReader =
+        () -> configureClient().setTrustedCertificates(chain).setToken("secret");
+
+    Catalog reader = closeLater(configureReader.get().build());
+    assertThat(reader.listTables()).containsExactly(TABLE);
+    assertThat(reader.loadTable(TABLE).getSnapshot().getRowCount()).isEqualTo(1);
+    assertThatThrownBy(() -> reader.loadTable("absent")).isInstanceOf(TableNotFoundException.class);
+
+    // The timeout also covers the 2 s for which discovery waits for a proof.
+    Catalog copy =
+        closeLater(
+            configureReader
+                .get()
+                .setObjectStore(other)
+                .setRequestTimeout(Duration.ofSeconds(3))
+                .build());
+    assertThatThrownBy(() -> copy.dropTable(TABLE)).isInstanceOf(TablelogException.class);
+    assertThat(direct.listTables()).containsExactly(TABLE);
+    // Either store may be ahead.
+    appendBatch(
+        isStalled
+            ? table
+            : closeLater(
+                    configureClient().setObjectStore(other).setServers(List.of("none")).build())
+                .loadTable(TABLE),
+        "loader",
+        2);
+    assertThatThrownBy(() -> copy.loadTable(TABLE).getSnapshot())
+        .isInstanceOf(TableUnavailableException.class);
+  }
+
+  private TableServer startListedServer(ObjectStore warehouse, Path chain) throws IOException {
+    HeldCertificate certificate =
+        new HeldCertificate.Builder().addSubjectAlternativeName("127.0.0.1").rsa2048().build();
+    Files.writeString(chain, certificate.certificatePem());
+    Path key = Files.writeString(chain.resolveSibling("key.pem"), certificate.privateKeyPkcs8Pem());
+    return startServer(
+        configureServer()
+            .setObjectStore(warehouse)
+            .setTls(new TlsFiles(chain, key))
+            .setRegistersAddress(true));
+  }
+
+  private ObjectStore copyWarehouse() {
+    ObjectStore other = createOtherStore(/* isCopy= */ false);
+    for (ObjectInfo object : store.listObjects("", "").join().objects()) {
+      byte[] bytes = store.getObject(object.key()).join().orElseThrow().bytes();
+      other.putObject(object.key(), bytes).join();
+    }
+    return other;
   }
 
   private ObjectStore createOtherStore(boolean isCopy) {
