@@ -12,3 +12,4 @@
 - **Cost:** A turn writes a log record every few seconds. A statement no longer gives up its turn for a large redo, and its turn may last 2 minutes instead of 30 s. Appends wait for each slow statement's last round.
   Twenty such merges on two cores all committed within 502 s, with appends at 0.19 s at the median, 0.97 s at p99 and 1.6 s at most.
 - **Test:** `WriterDelaysTest`, and `HoldTest.servesTurnsInOrderLongAfterTheirTimeout` with the seeded bug `turn-loses-priority`.
+- **Still open:** The script passed once, with eight commits in 121 s. It failed three times on later builds: twice with no commit in 150 s on a saturated machine, and at bfda4453, with its two cores to itself, with commits only after 117 and 133 s. The cause of that late first commit is unknown. There is no expected-failure test.

@@ -9,3 +9,5 @@
 **Fix.** It stops the worker and the sequencer first, which delays the drain by up to 7 s, and sends batches in progress to the next server. A sequencer's transactions have a timeout of at most a minute, which also covers a killed one.
 
 **Test.** `ChildProcessTest.servesItsWorkerUntilThatHasExited` and `SequencerTest.pinsVersionsForAtMostAMinuteAfterItIsKilled`.
+
+**Still open.** The script passed after the fix, but left ten pins in its one run at bfda4453, beside eight other scripts on 16 cores. That was not examined, and has no expected-failure test.
