@@ -1,5 +1,7 @@
 package io.tablelog.testing;
 
+import java.util.regex.Pattern;
+
 /**
  * Marks the assertions that an open bug fails. The README lists each such bug under its name, and
  * docs/reference/iceberg.md lists the defects of other readers.
@@ -13,19 +15,32 @@ public final class KnownBugs {
   private KnownBugs() {}
 
   /**
-   * Passes only if {@code check} throws an {@link AssertionError}. Any other exception means that
-   * the test is broken, and is thrown again. Keep the test's setup outside of {@code check}.
+   * Passes only if {@code check} throws an {@link AssertionError} whose message contains a match of
+   * the regular expression {@code symptom}, after each run of white space has become one space. Any
+   * other exception means that the test is broken, and is thrown again. Keep the test's setup
+   * outside of {@code check}.
    */
-  public static void expectFailure(String bugName, Check check) throws Exception {
+  public static void expectFailure(String bugName, String symptom, Check check) throws Exception {
     try {
       check.runCheck();
-    } catch (AssertionError expected) {
-      System.out.println("Expected failure of the known bug " + bugName);
+    } catch (AssertionError failure) {
+      String message = String.valueOf(failure.getMessage()).replaceAll("\\s+", " ");
+      if (!Pattern.compile(symptom).matcher(message).find()) {
+        throw new AssertionError(
+            "The failure does not match symptom=" + symptom + " of the known bug " + bugName,
+            failure);
+      }
+      System.out.println("Expected failure of the known bug " + bugName + ": " + message);
       return;
     }
     throw new AssertionError(
         "The known bug "
             + bugName
             + " did not show. If it is fixed, make this an ordinary test, and remove the bug from the README");
+  }
+
+  /** Accepts every symptom. Each caller is to name its own. */
+  public static void expectFailure(String bugName, Check check) throws Exception {
+    expectFailure(bugName, "", check);
   }
 }
