@@ -261,10 +261,9 @@ public final class Backup implements AutoCloseable {
       ReplicaState start = replica.requireUnpromoted(replica.readState());
       TableEngine engine = source.getEngine(replica.directory());
       TableState head = awaitResult(engine.confirmHead());
-      ObjectCopier copier =
+      try (ObjectCopier copier =
           new ObjectCopier(
-              engine.getParts(), replica.getStore(), failedPassCount, objectCount, byteCount);
-      try {
+              engine.getParts(), replica.getStore(), failedPassCount, objectCount, byteCount)) {
         runPass(engine, head, start, copier);
         header = head.getHeader();
         headSequence = head.getSequence();

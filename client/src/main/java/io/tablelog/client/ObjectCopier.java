@@ -23,7 +23,7 @@ import java.util.function.Supplier;
  * in flight. One thread starts the copies. An object that the source lacks, or has with another
  * size or checksum, fails with {@link DamagedPartException}.
  */
-final class ObjectCopier {
+final class ObjectCopier implements AutoCloseable {
   /** Allows 256 small objects, 8 large ones, or 128 MiB in memory. */
   private static final int MAX_PERMIT_COUNT = 256;
 
@@ -41,6 +41,8 @@ final class ObjectCopier {
   private final AtomicReference<Throwable> firstFailure = new AtomicReference<>();
   private final AtomicLong objectCount;
   private final AtomicLong byteCount;
+  private final ScratchDirectory scratch =
+      new ScratchDirectory(Path.of(System.getProperty("java.io.tmpdir")));
 
   /**
    * Adds what it copies to {@code objectCount} and {@code byteCount}.
@@ -128,6 +130,12 @@ final class ObjectCopier {
     permits.release(totalPermitCount);
   }
 
+  /** Deletes the temporary files, which fails the copies that still use one. */
+  @Override
+  public void close() {
+    scratch.close();
+  }
+
   private void startCopy(long objectByteCount, Supplier<CompletableFuture<Void>> copy) {
     if (firstFailure.get() != null) {
       awaitCopies();
@@ -184,7 +192,7 @@ final class ObjectCopier {
   private CompletableFuture<Void> copyThroughFile(String key, long minByteCount, boolean isExact) {
     Path file;
     try {
-      file = Files.createTempFile("tablelog-backup-", null);
+      file = Files.createTempFile(scratch.getPath(), "backup-", null);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot create a temporary file for " + key + ": " + e, e);
     }

@@ -20,10 +20,10 @@ import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
-import io.tablelog.testing.KnownBugs;
 import io.tablelog.testing.ObjectText;
 import io.tablelog.testing.StoppingStore;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -742,9 +742,9 @@ class BackupTest extends DirectModeFixture {
             }));
 
     assertThat(localPaths).isNotEmpty();
-    KnownBugs.expectFailure(
-        "backup-killed-copier-leaves-temporary-files",
-        () -> assertThat(localPaths).allMatch(path -> path.contains("tablelog-engine-")));
+    assertThat(localPaths)
+        .allMatch(path -> path.contains("tablelog-engine-"))
+        .allSatisfy(path -> assertThat(Path.of(path).getParent()).doesNotExist());
   }
 
   /**

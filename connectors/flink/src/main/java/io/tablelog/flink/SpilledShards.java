@@ -1,8 +1,8 @@
 package io.tablelog.flink;
 
 import com.google.common.collect.Lists;
+import io.tablelog.client.ScratchDirectory;
 import io.tablelog.parquet.store.FileStores;
-import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.sequencer.ChangeBatch;

@@ -2,10 +2,10 @@ package io.tablelog.migration;
 
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
+import io.tablelog.client.ScratchDirectory;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.migration.source.SourceFile;
 import io.tablelog.parquet.deletion.DeletionVectorCodec;
-import io.tablelog.parquet.store.ScratchDirectory;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import io.tablelog.client.ScratchDirectory;
 import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;
@@ -13,7 +14,6 @@ import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.read.DataFileReader;
 import io.tablelog.parquet.store.DamagedObjectException;
-import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.write.FileEncoder;
 import io.tablelog.parquet.write.FileSchema;
 import io.tablelog.parquet.write.WriterOptions;

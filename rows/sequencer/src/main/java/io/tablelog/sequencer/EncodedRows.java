@@ -1,5 +1,6 @@
 package io.tablelog.sequencer;
 
+import io.tablelog.client.ScratchDirectory;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
@@ -7,7 +8,6 @@ import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.read.DataFileReader;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.FileStores;
-import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.FileEncoder;
 import io.tablelog.parquet.write.FileSchema;

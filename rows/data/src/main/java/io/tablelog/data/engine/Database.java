@@ -2,9 +2,9 @@ package io.tablelog.data.engine;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.tablelog.client.ScratchDirectory;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.parquet.store.FileStores;
-import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.write.WriterOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;

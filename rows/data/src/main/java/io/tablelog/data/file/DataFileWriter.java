@@ -4,6 +4,7 @@ import static io.tablelog.data.engine.Sql.quoteName;
 import static io.tablelog.data.engine.Sql.quoteText;
 
 import io.tablelog.client.FileAllocator;
+import io.tablelog.client.ScratchDirectory;
 import io.tablelog.client.Table;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
@@ -22,7 +23,6 @@ import io.tablelog.parquet.format.PageChecksums;
 import io.tablelog.parquet.format.WriterProfile;
 import io.tablelog.parquet.read.DataFileReader;
 import io.tablelog.parquet.read.TableReader;
-import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.TableWriter;
 import io.tablelog.parquet.write.WriterOptions;

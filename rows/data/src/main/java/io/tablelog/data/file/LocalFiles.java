@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import io.tablelog.client.ExternalStores;
+import io.tablelog.client.ScratchDirectory;
 import io.tablelog.client.Table;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
@@ -22,7 +23,6 @@ import io.tablelog.data.engine.Sql;
 import io.tablelog.data.file.LocalFile.Layout;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.DamagedObjectException;
-import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,13 +2,13 @@ package io.tablelog.parquet.copy;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
+import io.tablelog.client.ScratchDirectory;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.parquet.batch.ColumnLoop;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.read.DataFileReader;
 import io.tablelog.parquet.read.TableReader;
-import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.FileEncoder;
 import io.tablelog.parquet.write.FileSchema;

@@ -2,6 +2,7 @@ package io.tablelog.parquet.deletion;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tablelog.client.ScratchDirectory;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;
@@ -9,7 +10,6 @@ import io.tablelog.core.state.ExportKeys;
 import io.tablelog.parquet.batch.BinaryVector;
 import io.tablelog.parquet.batch.LongVector;
 import io.tablelog.parquet.batch.RowBatch;
-import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.FileEncoder;
 import io.tablelog.parquet.write.FileSchema;

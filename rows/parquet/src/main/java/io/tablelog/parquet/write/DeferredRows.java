@@ -6,11 +6,11 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.ByteStreams;
+import io.tablelog.client.ScratchDirectory;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
 import io.tablelog.parquet.batch.BatchCodec;
 import io.tablelog.parquet.batch.RowBatch;
-import io.tablelog.parquet.store.ScratchDirectory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

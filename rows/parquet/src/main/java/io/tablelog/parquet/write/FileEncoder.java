@@ -1,6 +1,7 @@
 package io.tablelog.parquet.write;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.client.ScratchDirectory;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
@@ -9,7 +10,6 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.batch.ColumnLoop;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.format.ParquetFooter;
-import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.write.ChunkEncoder.WrittenChunk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -2,6 +2,7 @@ package io.tablelog.parquet.write;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tablelog.client.ScratchDirectory;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
@@ -11,7 +12,6 @@ import io.tablelog.parquet.batch.ColumnLoop;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.format.ExactFileNames;
 import io.tablelog.parquet.format.RowLineage;
-import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.storage.ObjectStore;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package io.tablelog.planner.source;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
+import io.tablelog.client.ScratchDirectory;
 import io.tablelog.parquet.store.FileStores;
-import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.storage.ObjectStore;

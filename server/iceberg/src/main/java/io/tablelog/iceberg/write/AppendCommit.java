@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.tablelog.client.BatchId;
+import io.tablelog.client.ScratchDirectory;
 import io.tablelog.core.engine.TableAccess.Authorization;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.file.DataFile;
@@ -30,7 +31,6 @@ import io.tablelog.core.state.StagedObject;
 import io.tablelog.core.state.StagedObject.Outcome;
 import io.tablelog.core.state.TableState;
 import io.tablelog.parquet.store.FileStores;
-import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
 import java.time.Duration;
 import java.util.List;

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
+import io.tablelog.client.ScratchDirectory;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.file.Upload;
@@ -27,7 +28,6 @@ import io.tablelog.parquet.read.DataFileReader;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.DamagedObjectException;
 import io.tablelog.parquet.store.FileStores;
-import io.tablelog.parquet.store.ScratchDirectory;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.store.WorkingMemory;
 import io.tablelog.parquet.write.WriterOptions;

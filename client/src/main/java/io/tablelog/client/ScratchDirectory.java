@@ -1,4 +1,4 @@
-package io.tablelog.parquet.store;
+package io.tablelog.client;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * A private directory for temporary files, which is created on first use. Thread-safe.
+ * A private directory for temporary files, which is created on first use. Thread-safe. Internal to
+ * Tablelog's modules.
  *
  * <p>Every local file with users' rows is in such a directory. Its owner holds a file lock, which
  * the operating system releases if the process is killed. A process deletes the unlocked
