@@ -1,6 +1,8 @@
 package io.tablelog.kafka;
 
+import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -25,6 +27,9 @@ interface Brokers extends AutoCloseable {
    */
   Set<TopicPartition> findEmptyRanges(
       Map<TopicPartition, Long> firstOffsets, Map<TopicPartition, Long> endOffsets);
+
+  /** Returns the {@code min.compaction.lag.ms} of {@code topic} if it is compacted. */
+  Optional<Duration> findMinCompactionLag(String topic);
 
   /** Returns the committed offsets of the connector's consumer group. */
   Map<TopicPartition, Long> readGroupOffsets();

@@ -5,6 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What one record does to a keyed table, and what must hold for that to be right. */
 sealed interface Change {
+  /** Returns whether a value is only known from the earlier changes of the key. */
+  default boolean keepsStoredValues() {
+    return false;
+  }
+
   /**
    * Sets the columns that {@code row} names.
    *
@@ -22,8 +27,13 @@ sealed interface Change {
       boolean mayChangeKey,
       @Nullable Delete oldKeyDelete)
       implements Change {
+    @Override
+    public boolean keepsStoredValues() {
+      return !placeholderColumns.isEmpty() || !ambiguousNullColumns.isEmpty();
+    }
+
     boolean dependsOnStoredRow() {
-      return mayChangeKey || !placeholderColumns.isEmpty() || !ambiguousNullColumns.isEmpty();
+      return mayChangeKey || keepsStoredValues();
     }
   }
 

@@ -90,6 +90,16 @@ final class ChangeDecoder {
     return Optional.of(isEvent ? decodeEvent(record) : decodeUpsert(record));
   }
 
+  /** Returns the key columns that an event's record key has, or null if it lacks none. */
+  @Nullable BitSet findPartialKey(SinkRecord record, Change change) {
+    if (settings.getMode() != SinkSettings.Mode.DEBEZIUM
+        || change instanceof Change.PartialDelete) {
+      return null;
+    }
+    BitSet indexes = findRecordKey(record);
+    return indexes.equals(keyIndexes) ? null : indexes;
+  }
+
   /** Returns an object that differs for changes that may write different partitions. */
   Object identifyPartition(Change change) {
     if (change instanceof Change.Upsert upsert) {
@@ -181,7 +191,7 @@ final class ChangeDecoder {
         keyColumns);
     Object image = Objects.requireNonNull(before);
     JsonNumbers.checkRow(
-        record, Maps.filterKeys(ConnectValues.listMembers(image), this::isKeyColumn));
+        settings, record, Maps.filterKeys(ConnectValues.listMembers(image), this::isKeyColumn));
     if (isComplete) {
       return new Change.Delete(key, null);
     }

@@ -35,8 +35,15 @@ final class ChangeResolver {
 
   /**
    * @param isRepeated whether Debezium has sent the event before, and later ones after it
+   * @param followsCompaction whether the change depends on earlier ones that may be lost
+   * @param partialKey present if those may have changed a key column outside these columns
    */
-  record DecodedRecord(SinkRecord record, Change change, boolean isRepeated) {}
+  record DecodedRecord(
+      SinkRecord record,
+      Change change,
+      boolean isRepeated,
+      boolean followsCompaction,
+      @Nullable BitSet partialKey) {}
 
   /** Upserts of one key that wait for a delete, or for the values of {@code unknownColumns}. */
   private record DeferredUpserts(Row row, BitSet unknownColumns, List<DecodedRecord> records) {}
@@ -53,8 +60,7 @@ final class ChangeResolver {
   /** The rows of those keys after the changes so far, with the columns that the checks read. */
   private final Map<List<@Nullable Value>, Row> rows = new HashMap<>();
 
-  /** By set of columns, the partial keys that a stored row has. */
-  private final Map<BitSet, Set<List<@Nullable Value>>> storedPartialKeys = new HashMap<>();
+  private final PartialKeyIndex partialKeyIndex;
 
   private final Map<List<@Nullable Value>, DeferredUpserts> deferred = new LinkedHashMap<>();
 
@@ -62,6 +68,7 @@ final class ChangeResolver {
     this.invalidRecords = invalidRecords;
     this.columns = definition.getSchema().getFields();
     this.changes = ChangeBatch.builder(definition);
+    this.partialKeyIndex = new PartialKeyIndex(columns, keyIndexes);
     definition.getKeyFields().forEach(column -> keyIndexes.set(columns.indexOf(column)));
     definition
         .findPrimaryKey()
@@ -103,6 +110,12 @@ final class ChangeResolver {
     selected.or(sequenceIndexes);
     for (DecodedRecord record : records) {
       Change change = record.change();
+      BitSet partialKey = record.partialKey();
+      if (partialKey != null && !partialKey.isEmpty()) {
+        partialKeys
+            .computeIfAbsent(partialKey, unused -> new ArrayList<>())
+            .addAll(listAddressedRows(change));
+      }
       if (change instanceof Change.Upsert upsert) {
         if (upsert.dependsOnStoredRow()) {
           keys.add(upsert.row());
@@ -122,12 +135,19 @@ final class ChangeResolver {
     keys.forEach(key -> trackedKeys.add(encodeKey(key)));
     readRows(lookup, keyIndexes, keys, selected).forEach(row -> rows.put(encodeKey(row), row));
     partialKeys.forEach(
-        (indexes, partial) -> {
-          Set<List<@Nullable Value>> stored = new HashSet<>();
-          readRows(lookup, indexes, partial, indexes)
-              .forEach(row -> stored.add(row.encodeValues(columns, indexes)));
-          storedPartialKeys.put(indexes, stored);
-        });
+        (indexes, partial) ->
+            partialKeyIndex.addIndex(indexes, readRows(lookup, indexes, partial, keyIndexes)));
+  }
+
+  /** Returns the rows with the keys that {@code change} writes or deletes. */
+  private static List<Row> listAddressedRows(Change change) {
+    if (change instanceof Change.Upsert upsert) {
+      Change.Delete oldKeyDelete = upsert.oldKeyDelete();
+      return oldKeyDelete == null
+          ? List.of(upsert.row())
+          : List.of(upsert.row(), oldKeyDelete.key());
+    }
+    return change instanceof Change.Delete delete ? List.of(delete.key()) : List.of();
   }
 
   private List<Row> readRows(Lookup lookup, BitSet indexes, List<Row> keyRows, BitSet selected) {
@@ -147,12 +167,17 @@ final class ChangeResolver {
   }
 
   private void applyRecord(DecodedRecord record) {
+    BitSet partialKey = record.partialKey();
+    if (partialKey != null) {
+      checkNoOldRow(partialKey, listAddressedRows(record.change()));
+    }
     if (record.change() instanceof Change.Upsert upsert) {
       Change.Delete oldKeyDelete = upsert.oldKeyDelete();
       if (oldKeyDelete != null) {
         checkDelete(oldKeyDelete);
       }
       applyUpsert(record, upsert);
+      partialKeyIndex.addRow(upsert.row());
       if (oldKeyDelete != null) {
         applyDelete(oldKeyDelete.key());
       }
@@ -160,13 +185,23 @@ final class ChangeResolver {
       checkDelete(delete);
       applyDelete(delete.key());
     } else if (record.change() instanceof Change.PartialDelete partial) {
-      BitSet indexes = partial.partialKey().namedColumns();
+      Row key = partial.partialKey();
       checkArgument(
-          !storedPartialKeys
-              .getOrDefault(indexes, Set.of())
-              .contains(partial.partialKey().encodeValues(columns, indexes)),
-          PARTIAL_KEY_MESSAGE);
+          partialKeyIndex.findKeys(key.namedColumns(), key).isEmpty(), PARTIAL_KEY_MESSAGE);
     }
+  }
+
+  /** Fails if the record's key has a row under a key of the table that the event does not name. */
+  private void checkNoOldRow(BitSet partialKey, List<Row> addressedRows) {
+    checkArgument(
+        !partialKey.isEmpty(),
+        "The topic's compaction may have removed an update of the table's key, and the record's key has none of its columns; check key.converter, and use the source's key for the table");
+    Set<List<@Nullable Value>> keys = new HashSet<>();
+    addressedRows.forEach(row -> keys.addAll(partialKeyIndex.findKeys(partialKey, row)));
+    checkArgument(
+        keys.isEmpty() || addressedRows.stream().map(this::encodeKey).anyMatch(keys::contains),
+        "The table has a row with this record's values of %s under another key, whose update or delete the topic's compaction may have removed; delete that row and restart the task. To avoid this, use the source's key for the table",
+        listColumns(partialKey));
   }
 
   private void applyUpsert(DecodedRecord record, Change.Upsert upsert) {
@@ -182,7 +217,7 @@ final class ChangeResolver {
         "An update has no old image, and the table lacks its key, which has columns outside the record's key; %s",
         ChangeDecoder.FULL_IDENTITY_REMEDY);
     Row row = upsert.row();
-    BitSet unknownColumns = findUnknownColumns(upsert, stored, earlier);
+    BitSet unknownColumns = findUnknownColumns(upsert, record.followsCompaction(), stored, earlier);
     if (earlier != null && isSuperseded(row, earlier.row())) {
       // A late change has no effect, and shares the outcome of the deferred upserts.
       unknownColumns = (BitSet) earlier.unknownColumns().clone();
@@ -203,7 +238,10 @@ final class ChangeResolver {
 
   /** Returns the columns whose values in the source are unknown after {@code upsert}. */
   private static BitSet findUnknownColumns(
-      Change.Upsert upsert, @Nullable Row stored, @Nullable DeferredUpserts earlier) {
+      Change.Upsert upsert,
+      boolean followsCompaction,
+      @Nullable Row stored,
+      @Nullable DeferredUpserts earlier) {
     BitSet unknown = earlier == null ? new BitSet() : (BitSet) earlier.unknownColumns().clone();
     BitSet supplied = (BitSet) upsert.row().namedColumns().clone();
     supplied.andNot(upsert.ambiguousNullColumns());
@@ -217,7 +255,7 @@ final class ChangeResolver {
       // A null is right, whether or not the source has set it, if the value was null already.
       if (source == null
           ? isPlaceholder || upsert.isUpdate()
-          : !isPlaceholder && source.values()[index] != null) {
+          : followsCompaction || (!isPlaceholder && source.values()[index] != null)) {
         unknown.set(index);
       }
     }
@@ -247,6 +285,7 @@ final class ChangeResolver {
 
   private void applyDelete(Row keyRow) {
     changes.addDelete(keyRow.values());
+    partialKeyIndex.removeRow(keyRow);
     if (!trackedKeys.isEmpty()) {
       List<@Nullable Value> key = encodeKey(keyRow);
       rows.computeIfPresent(key, (unused, row) -> isSuperseded(keyRow, row) ? row : null);
@@ -268,9 +307,12 @@ final class ChangeResolver {
   private void rejectUpserts(DeferredUpserts upserts) {
     IllegalArgumentException invalid =
         new IllegalArgumentException(
-            "The values of %s are unknown, because Debezium sends a placeholder or null for an unchanged large value, and the table does not settle them; %s"
+            "The values of %s are unknown, because Debezium sends a placeholder or null for an unchanged large value, and %s; %s"
                 .formatted(
                     listColumns(upserts.unknownColumns()).stream().map(Field::name).toList(),
+                    upserts.records().stream().anyMatch(DecodedRecord::followsCompaction)
+                        ? "the topic's compaction may have removed their last update"
+                        : "the table does not settle them",
                     ChangeDecoder.FULL_IDENTITY_REMEDY));
     upserts.records().forEach(record -> rejectRecord(record, invalid));
   }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -40,20 +41,22 @@ final class JsonNumbers {
 
   private final Set<Long> wrappedIntegers = new HashSet<>();
   private final Set<String> nonFiniteNames = new HashSet<>();
-  private final Set<String> names = new HashSet<>();
+  private final SinkSettings settings;
 
-  private JsonNumbers() {}
+  private JsonNumbers(SinkSettings settings) {
+    this.settings = settings;
+  }
 
   /** Throws {@link IllegalArgumentException} if {@code row} has a changed number. */
-  static void checkRow(SinkRecord record, @Nullable Object row) {
-    JsonNumbers numbers = new JsonNumbers();
+  static void checkRow(SinkSettings settings, SinkRecord record, @Nullable Object row) {
+    JsonNumbers numbers = new JsonNumbers(settings);
     // A transform can move a field between the key and the value.
     OriginalRecords.findSerializedPart(record, ConsumerRecord::key)
         .ifPresent(serialized -> numbers.readPart(serialized, record.key()));
     OriginalRecords.findSerializedPart(record, ConsumerRecord::value)
         .ifPresent(serialized -> numbers.readPart(serialized, record.value()));
     if (!numbers.wrappedIntegers.isEmpty() || !numbers.nonFiniteNames.isEmpty()) {
-      numbers.checkValue("", row);
+      numbers.checkValue("", row, settings.mayRenameFields() && !numbers.nonFiniteNames.isEmpty());
     }
   }
 
@@ -78,27 +81,30 @@ final class JsonNumbers {
       Object document = readValue(parser);
       Object schema = findMember(document, "schema");
       if (findMember(schema, "type") != null && findMember(document, "payload") != null) {
-        Object payload = findMember(document, "payload");
-        // The old image of a Debezium event is not stored.
-        if (payload instanceof Map<?, ?> event && event.get("before") instanceof Map) {
-          event.remove("before");
-        }
-        addNonFiniteNames("", schema, payload);
+        addNonFiniteNames("", schema, omitOldImage(findMember(document, "payload")));
       } else if (converted instanceof Struct) {
-        addNonFiniteNames("", EXTERNAL_SCHEMA, document);
+        addNonFiniteNames("", EXTERNAL_SCHEMA, omitOldImage(document));
       }
     } catch (IOException otherFormat) {
       // Another converter has read this part.
     }
   }
 
-  /** Collects names and wrapped integers, and returns the value with null for other than text. */
+  /** A transform that flattens a delete event may make a row of its old image. */
+  private @Nullable Object omitOldImage(@Nullable Object payload) {
+    return settings.discardsOldImages()
+            && payload instanceof Map<?, ?> event
+            && event.get("after") != null
+        ? Maps.filterKeys(event, name -> !name.equals("before"))
+        : payload;
+  }
+
+  /** Collects wrapped integers, and returns the value with null for other than text. */
   private @Nullable Object readValue(JsonParser parser) throws IOException {
     JsonToken token = parser.currentToken();
     if (token == JsonToken.START_OBJECT) {
       Map<String, @Nullable Object> members = new HashMap<>();
       for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-        names.add(name);
         parser.nextToken();
         members.put(name, readValue(parser));
       }
@@ -151,23 +157,33 @@ final class JsonNumbers {
     return parent instanceof Map<?, ?> members ? members.get(name) : null;
   }
 
-  private void checkValue(String name, @Nullable Object value) {
+  /** {@code mayBeNonFinite} holds whatever the name, as within a field that has such a number. */
+  private void checkValue(String name, @Nullable Object value, boolean mayBeNonFinite) {
+    boolean isSuspect = mayBeNonFinite || nonFiniteNames.contains(name);
     if (value instanceof Struct || value instanceof Map) {
-      ConnectValues.listMembers(value).forEach(this::checkValue);
+      ConnectValues.listMembers(value)
+          .forEach((memberName, member) -> checkValue(memberName, member, isSuspect));
     } else if (value instanceof List<?> elements) {
-      elements.forEach(element -> checkValue(name, element));
-    } else if (value instanceof Long integer) {
+      elements.forEach(element -> checkValue(name, element, isSuspect));
+    } else if (value != null) {
       checkArgument(
-          !wrappedIntegers.contains(integer),
+          wrappedIntegers.stream().noneMatch(integer -> equalsAfterCast(value, integer)),
           "Field '%s' has an integer of over 64 bits, which JsonConverter has wrapped; send it as a string",
           name);
-    } else if ((value instanceof Double || value instanceof Float)
-        && ((Number) value).doubleValue() == 0) {
-      // A name that the serialized record lacks comes from a transform.
       checkArgument(
-          !nonFiniteNames.contains(name) && (nonFiniteNames.isEmpty() || names.contains(name)),
-          "Field '%s' has NaN or an infinity, which JsonConverter has read as 0.0; use another converter",
+          !isSuspect || !equalsAfterCast(value, 0.0),
+          "Field '%s' may have the record's NaN or an infinity, which JsonConverter has read as 0.0; use another converter",
           name);
     }
+  }
+
+  /** The transform Cast gives {@code number} another numeric type, or formats it. */
+  private static boolean equalsAfterCast(Object value, Number number) {
+    if (value instanceof Long integer) {
+      return integer == number.longValue();
+    }
+    return value instanceof Number other
+        ? other.doubleValue() == number.doubleValue()
+        : value.equals(number.toString());
   }
 }

@@ -6,9 +6,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -21,9 +23,12 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,6 +111,32 @@ final class KafkaBrokers implements Brokers {
       LOG.debug("Cannot read the end of partitions={}", remaining, unreadable);
     }
     return empty;
+  }
+
+  @Override
+  public Optional<Duration> findMinCompactionLag(String topic) {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    try {
+      Config config =
+          Objects.requireNonNull(
+              awaitResult(admin.describeConfigs(Set.of(resource)).all()).get(resource));
+      return config
+              .get(TopicConfig.CLEANUP_POLICY_CONFIG)
+              .value()
+              .contains(TopicConfig.CLEANUP_POLICY_COMPACT)
+          ? Optional.ofNullable(config.get(TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG))
+              .map(lag -> Duration.ofMillis(Long.parseLong(lag.value())))
+              .or(() -> Optional.of(Duration.ZERO))
+          : Optional.empty();
+    } catch (CompletionException failure) {
+      if (failure.getCause() instanceof TopicAuthorizationException) {
+        throw new ConnectException(
+            "An event depends on earlier ones, and the offsets of topic %s have a gap. Allow the client of tablelog.admin.* DescribeConfigs on that topic, which shows whether it is compacted"
+                .formatted(topic),
+            failure);
+      }
+      throw failure;
+    }
   }
 
   @Override

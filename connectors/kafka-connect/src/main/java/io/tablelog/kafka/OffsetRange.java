@@ -6,25 +6,28 @@ import java.util.regex.Pattern;
 
 /**
  * The source id of a batch that has an offset: {@code
- * TOPIC_ID:FIRST-END[;epoch=N][;source=POSITION]}.
+ * TOPIC_ID:FIRST-END[;epoch=N][;source=POSITION][;gap=OFFSET]}.
  *
  * @param endOffset the next offset to read
  * @param leaderEpoch an epoch that ends at or after {@code endOffset}, unless Kafka truncates it
  * @param sourcePosition the one reached by the events before {@code endOffset}
+ * @param gapEndOffset the partition's end when the sink last passed a gap in the offsets, or 0.
+ *     Compaction may have removed the predecessor of any record below it.
  */
 record OffsetRange(
     String topicId,
     long firstOffset,
     long endOffset,
     Optional<Integer> leaderEpoch,
-    SourcePosition sourcePosition) {
+    SourcePosition sourcePosition,
+    long gapEndOffset) {
   private static final Pattern SOURCE_ID =
       Pattern.compile(
-          "(?<topic>.+):(?<first>\\d+)-(?<end>\\d+)(;epoch=(?<epoch>\\d+))?(;source=(?<source>\\d+(/\\d+){3}))?");
+          "(?<topic>.+):(?<first>\\d+)-(?<end>\\d+)(;epoch=(?<epoch>\\d+))?(;source=(?<source>\\d+(/\\d+){3}))?(;gap=(?<gap>\\d+))?");
 
   /** Returns the range of a batch that only declares where reading begins. */
   static OffsetRange startAtOffset(String topicId, long offset) {
-    return new OffsetRange(topicId, offset, offset, Optional.empty(), SourcePosition.NONE);
+    return new OffsetRange(topicId, offset, offset, Optional.empty(), SourcePosition.NONE, 0);
   }
 
   static Optional<OffsetRange> parseSourceId(String sourceId) {
@@ -40,7 +43,8 @@ record OffsetRange(
             Optional.ofNullable(matcher.group("epoch")).map(Integer::valueOf),
             Optional.ofNullable(matcher.group("source"))
                 .map(SourcePosition::parseText)
-                .orElse(SourcePosition.NONE)));
+                .orElse(SourcePosition.NONE),
+            Optional.ofNullable(matcher.group("gap")).map(Long::parseLong).orElse(0L)));
   }
 
   boolean isEmpty() {
@@ -52,6 +56,7 @@ record OffsetRange(
         + leaderEpoch.map(epoch -> ";epoch=" + epoch).orElse("")
         + (sourcePosition.equals(SourcePosition.NONE)
             ? ""
-            : ";source=" + sourcePosition.formatText());
+            : ";source=" + sourcePosition.formatText())
+        + (gapEndOffset > endOffset ? ";gap=" + gapEndOffset : "");
   }
 }

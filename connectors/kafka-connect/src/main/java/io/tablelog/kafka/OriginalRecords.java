@@ -36,6 +36,11 @@ final class OriginalRecords {
     return findOriginal(record).flatMap(ConsumerRecord::leaderEpoch);
   }
 
+  /** Returns the timestamp that the broker has, which a transform may have replaced. */
+  static Optional<Long> findTimestampMs(SinkRecord record) {
+    return findOriginal(record).map(ConsumerRecord::timestamp);
+  }
+
   /** Returns the serialized key or value that {@code getPart} selects, unless it is null. */
   static Optional<byte[]> findSerializedPart(
       SinkRecord record, Function<ConsumerRecord<?, ?>, Object> getPart) {

@@ -1,5 +1,6 @@
 package io.tablelog.kafka;
 
+import com.google.common.collect.Range;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.PreviousBatch;
 import io.tablelog.client.Table;
@@ -44,6 +45,9 @@ final class PartitionBuffer {
 
   /** Connect's next offset, if it has delivered no record since its report before that one. */
   private OptionalLong idleOffset = OptionalLong.empty();
+
+  /** The first gap in the offsets of {@link #records}, up to the partition's end at that time. */
+  private Range<Long> gapOffsets = Range.closedOpen(0L, 0L);
 
   private boolean hasRecentRecord;
   private long minimumNextOffset;
@@ -187,6 +191,18 @@ final class PartitionBuffer {
     return OptionalLong.empty();
   }
 
+  /** Notes the result of {@link #findFirstGap}, and the partition's current end. */
+  void recordGap(long firstOffset, long endOffset) {
+    long lastOffset = records.get(records.size() - 1).originalKafkaOffset();
+    gapOffsets = Range.closedOpen(firstOffset, Math.max(endOffset, lastOffset + 1));
+  }
+
+  /** Returns whether {@code record} was in the partition when the sink passed an earlier gap. */
+  boolean followsGap(SinkRecord record) {
+    long offset = record.originalKafkaOffset();
+    return offset < getStoredRange().gapEndOffset() || gapOffsets.contains(offset);
+  }
+
   boolean isIdle() {
     return storedRange != null && idleOffset.isPresent();
   }
@@ -223,7 +239,8 @@ final class PartitionBuffer {
             stored.endOffset(),
             end.offset(),
             end.leaderEpoch(),
-            stored.sourcePosition()),
+            stored.sourcePosition(),
+            stored.gapEndOffset()),
         0);
   }
 
@@ -238,7 +255,8 @@ final class PartitionBuffer {
             records.get(0).originalKafkaOffset(),
             last.originalKafkaOffset() + 1,
             OriginalRecords.findLeaderEpoch(last),
-            sourcePosition),
+            sourcePosition,
+            Math.max(stored.gapEndOffset(), gapOffsets.upperEndpoint())),
         recordCount);
   }
 

@@ -35,10 +35,26 @@ record PositionChecks(Brokers brokers, Map<TopicPartition, PartitionBuffer> buff
     checkTopicIds();
     // Once it has read a record, the consumer itself rewinds after a truncation.
     checkEpochs(Maps.filterValues(buffers, buffer -> buffer.findPreviousRecord() == null));
+    checkRetained(findFirstGaps());
+  }
+
+  /** Lets the buffers tell which of their records may follow one that compaction has removed. */
+  void recordGaps() {
+    Map<TopicPartition, Long> gaps = findFirstGaps();
+    if (!gaps.isEmpty()) {
+      Map<TopicPartition, OffsetAndMetadata> ends = brokers.readEndOffsets(gaps.keySet());
+      gaps.forEach(
+          (partition, gap) ->
+              getBuffer(partition)
+                  .recordGap(gap, Objects.requireNonNull(ends.get(partition)).offset()));
+    }
+  }
+
+  private Map<TopicPartition, Long> findFirstGaps() {
     Map<TopicPartition, Long> gaps = new HashMap<>();
     buffers.forEach(
         (partition, buffer) -> buffer.findFirstGap().ifPresent(gap -> gaps.put(partition, gap)));
-    checkRetained(gaps);
+    return gaps;
   }
 
   /**

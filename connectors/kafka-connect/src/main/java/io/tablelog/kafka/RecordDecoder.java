@@ -70,7 +70,7 @@ final class RecordDecoder {
     if (row instanceof Struct && settings.mayReplaceNulls(part)) {
       checkMembers(part, row, fields);
     }
-    JsonNumbers.checkRow(record, row);
+    JsonNumbers.checkRow(settings, record, row);
   }
 
   private void checkMembers(String part, @Nullable Object row, List<Field> fields) {
@@ -93,8 +93,8 @@ final class RecordDecoder {
         && schema.isOptional()
         && Objects.deepEquals(schema.defaultValue(), value)) {
       throw new ConnectException(
-          "Field '%s' has its default, with which JsonConverter replaces null. Set %s.converter and %2$s.converter.replace.null.with.default=false, for this connector and the source"
-              .formatted(field.name(), part));
+          "Field '%s' has its default, with which JsonConverter replaces null. Set %s.converter and %2$s.converter.replace.null.with.default=false for this connector and the source, and declare the latter with %3$s=false"
+              .formatted(field.name(), part, SinkSettings.SOURCE_REPLACES_NULLS));
     }
     boolean isContainer = value instanceof List || value instanceof Map;
     Schema itemSchema = schema != null && isContainer ? schema.valueSchema() : null;

@@ -1,9 +1,11 @@
 package io.tablelog.kafka;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import io.tablelog.client.Catalog;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +35,8 @@ final class SinkSettings extends AbstractConfig {
   static final String REPLICA_IDENTITY = "tablelog.replica-identity";
   private static final String ISOLATION_LEVEL = "consumer.override.isolation.level";
   private static final String WORKER_ISOLATION_LEVEL = "tablelog.worker-isolation-level";
+  static final String SOURCE_REPLACES_NULLS = "tablelog.source.replace.null.with.default";
+  private static final String SOURCE_SKIPPED_OPERATIONS = "tablelog.source.skipped.operations";
   private static final String WAREHOUSE = "tablelog.warehouse";
   private static final String TABLE = "tablelog.table";
   private static final String WRITER_ID = "tablelog.writer-id";
@@ -42,6 +46,10 @@ final class SinkSettings extends AbstractConfig {
   private static final String ADMIN_PREFIX = "tablelog.admin.";
   private static final String ENVIRONMENT_PREFIX = "tablelog.environment.";
   private static final Pattern JSON_CONVERTER = Pattern.compile("(.*\\.)?Json(Converter)?");
+  private static final Set<String> SKIPPABLE_OPERATIONS = Set.of("none", "c", "u", "d", "t");
+  private static final Pattern NAME_PRESERVING_TRANSFORM =
+      Pattern.compile(
+          "(.*\\.)?(ByLogicalTableRouter|Cast|DropHeaders|ExtractField|ExtractNewRecordState|Filter|InsertField|InsertHeader|MaskField|RegexRouter|ReplaceField|SetSchemaMetadata|TimestampConverter|TimestampRouter|ValueToKey)(\\$.*)?");
   private static final Pattern PARTITION = Pattern.compile("([^:]+):(\\d{1,9})");
 
   static final ConfigDef DEFINITION =
@@ -98,6 +106,18 @@ final class SinkSettings extends AbstractConfig {
               Importance.MEDIUM,
               "The replica identity of the PostgreSQL tables that Debezium captures.")
           .define(
+              SOURCE_SKIPPED_OPERATIONS,
+              ConfigDef.Type.LIST,
+              null,
+              Importance.HIGH,
+              "The skipped.operations of Debezium's own connector. Required in debezium mode.")
+          .define(
+              SOURCE_REPLACES_NULLS,
+              ConfigDef.Type.BOOLEAN,
+              null,
+              Importance.HIGH,
+              "Whether the producer's converter replaces a null with its field's default. Required for Debezium's events.")
+          .define(
               WORKER_ISOLATION_LEVEL,
               ConfigDef.Type.STRING,
               null,
@@ -105,6 +125,8 @@ final class SinkSettings extends AbstractConfig {
               "The workers' consumer.isolation.level, if they allow no override.");
 
   private final Map<String, String> properties;
+  private final boolean mayRenameFields;
+  private final boolean discardsOldImages;
 
   SinkSettings(Map<String, String> properties) {
     super(DEFINITION, properties, /* doLog= */ false);
@@ -119,6 +141,34 @@ final class SinkSettings extends AbstractConfig {
       }
     }
     var unused = getIsolationLevel();
+    checkSourceDeclarations();
+    Map<String, String> transformSettings =
+        Maps.transformValues(originalsWithPrefix("transforms."), String::valueOf);
+    boolean namesOldImage =
+        transformSettings.values().stream().anyMatch(value -> value.contains("before"));
+    this.discardsOldImages = readsEvents() && !namesOldImage;
+    this.mayRenameFields =
+        namesOldImage
+            || transformSettings.entrySet().stream()
+                .anyMatch(setting -> isRenamingSetting(setting.getKey(), setting.getValue()));
+  }
+
+  /** The records do not show what these defaults of Debezium's connector have removed. */
+  private void checkSourceDeclarations() {
+    List<String> skippedOperations = getList(SOURCE_SKIPPED_OPERATIONS);
+    if (getMode() == Mode.DEBEZIUM
+        && (skippedOperations == null
+            || skippedOperations.isEmpty()
+            || !SKIPPABLE_OPERATIONS.containsAll(skippedOperations))) {
+      throw new ConfigException(
+          "Give Debezium's connector skipped.operations=none, and declare that with %s=none. By default it sends no event for a TRUNCATE, so the table would keep the former rows. To accept that, declare t"
+              .formatted(SOURCE_SKIPPED_OPERATIONS));
+    }
+    if (readsEvents() && getBoolean(SOURCE_REPLACES_NULLS) == null) {
+      throw new ConfigException(
+          "Give Debezium's connector value.converter and value.converter.replace.null.with.default=false, and declare that with %s=false. By default its converter sends a column's default for a null"
+              .formatted(SOURCE_REPLACES_NULLS));
+    }
   }
 
   IsolationLevel getIsolationLevel() {
@@ -146,14 +196,36 @@ final class SinkSettings extends AbstractConfig {
 
   /**
    * Returns whether the converter of {@code part}, "key" or "value", may be a JsonConverter with
-   * its default handling of nulls. Connect applies a connector's converter settings only together
-   * with its class.
+   * its default handling of nulls, here or in the producer. Connect applies a connector's converter
+   * settings only together with its class.
    */
   boolean mayReplaceNulls(String part) {
     String converter = properties.get(part + ".converter");
     return converter == null
         || (JSON_CONVERTER.matcher(converter.strip()).matches()
-            && !properties.containsKey(part + ".converter.replace.null.with.default"));
+            && (!properties.containsKey(part + ".converter.replace.null.with.default")
+                || getBoolean(SOURCE_REPLACES_NULLS) == null));
+  }
+
+  /** Returns whether a transform may give a value another field name than it has in the topic. */
+  boolean mayRenameFields() {
+    return mayRenameFields;
+  }
+
+  /** Returns whether the records are Debezium's events, and no transform reads their old image. */
+  boolean discardsOldImages() {
+    return discardsOldImages;
+  }
+
+  private static boolean isRenamingSetting(String name, String value) {
+    return name.endsWith(".renames")
+        ? !value.isBlank()
+        : name.matches("[^.]+\\.type")
+            && !NAME_PRESERVING_TRANSFORM.matcher(value.strip()).matches();
+  }
+
+  private boolean readsEvents() {
+    return getMode() == Mode.DEBEZIUM || flattensEvents();
   }
 
   /** Returns whether a transform of this connector replaces Debezium's events with their rows. */

@@ -18,6 +18,7 @@ import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.sequencer.ChangeBatch;
 import io.tablelog.sequencer.KeyedTable;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -52,7 +53,7 @@ record TableCommitter(Table table, SinkSettings settings, InvalidRecords invalid
   }
 
   /** Empties {@code buffers}. Returns false if another task had committed one of the batches. */
-  boolean commitBuffers(List<PartitionBuffer> buffers) {
+  boolean commitBuffers(List<PartitionBuffer> buffers, TopicCompaction compaction) {
     if (settings.addsColumns()) {
       addColumns(buffers);
     }
@@ -66,7 +67,7 @@ record TableCommitter(Table table, SinkSettings settings, InvalidRecords invalid
     for (List<PartitionBuffer> remaining = buffers;
         !remaining.isEmpty();
         remaining = buffers.stream().filter(buffer -> !buffer.getRecords().isEmpty()).toList()) {
-      if (!applyChanges(remaining)) {
+      if (!applyChanges(remaining, compaction)) {
         return false;
       }
     }
@@ -116,7 +117,7 @@ record TableCommitter(Table table, SinkSettings settings, InvalidRecords invalid
   }
 
   /** Commits the first records of {@code buffers}, up to {@link #MAX_PARTITION_COUNT}. */
-  private boolean applyChanges(List<PartitionBuffer> buffers) {
+  private boolean applyChanges(List<PartitionBuffer> buffers, TopicCompaction compaction) {
     Snapshot snapshot = table.getSnapshot();
     Set<Object> partitions = new HashSet<>();
     List<Batch> batches = new ArrayList<>();
@@ -125,7 +126,8 @@ record TableCommitter(Table table, SinkSettings settings, InvalidRecords invalid
       for (PartitionBuffer buffer : buffers) {
         if (partitions.size() < MAX_PARTITION_COUNT) {
           List<DecodedRecord> decoded = new ArrayList<>();
-          batches.add(decodeChanges(snapshot.getDefinition(), buffer, partitions, decoded));
+          batches.add(
+              decodeChanges(snapshot.getDefinition(), buffer, compaction, partitions, decoded));
           changes.add(
               ChangeResolver.buildBatch(table, snapshot, fileStores, invalidRecords, decoded));
         }
@@ -147,6 +149,7 @@ record TableCommitter(Table table, SinkSettings settings, InvalidRecords invalid
   private Batch decodeChanges(
       TableDefinition definition,
       PartitionBuffer buffer,
+      TopicCompaction compaction,
       Set<Object> partitions,
       List<DecodedRecord> decoded) {
     ChangeDecoder decoder = new ChangeDecoder(settings, definition, buffer);
@@ -168,7 +171,17 @@ record TableCommitter(Table table, SinkSettings settings, InvalidRecords invalid
                   .ifPresent(
                       change -> {
                         partitions.add(decoder.identifyPartition(change));
-                        decoded.add(new DecodedRecord(record, change, isRepeated));
+                        BitSet partialKey = decoder.findPartialKey(record, change);
+                        boolean followsCompaction =
+                            (partialKey != null || change.keepsStoredValues())
+                                && compaction.mayHaveRemovedPredecessor(buffer, record);
+                        decoded.add(
+                            new DecodedRecord(
+                                record,
+                                change,
+                                isRepeated,
+                                followsCompaction,
+                                followsCompaction ? partialKey : null));
                       }));
     }
     return buffer.createBatch(recordCount, reached);

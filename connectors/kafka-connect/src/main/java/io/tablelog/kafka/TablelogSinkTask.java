@@ -238,7 +238,11 @@ public final class TablelogSinkTask extends SinkTask {
 
   private static boolean commitRecords(TableCommitter committer, PositionChecks checks) {
     checks.checkRecords();
-    return committer.commitBuffers(List.copyOf(checks.buffers().values()));
+    if (committer.settings().getMode() != SinkSettings.Mode.APPEND) {
+      checks.recordGaps();
+    }
+    return committer.commitBuffers(
+        List.copyOf(checks.buffers().values()), new TopicCompaction(checks.brokers()));
   }
 
   private static boolean commitIdleOffsets(TableCommitter committer, PositionChecks checks) {

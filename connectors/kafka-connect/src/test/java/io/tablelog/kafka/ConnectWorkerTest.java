@@ -99,6 +99,17 @@ class ConnectWorkerTest extends SinkFixture {
     try (Brokers kafka = new KafkaBrokers(new SinkSettings(properties))) {
       assertThat(kafka.findTruncatedPartitions(createPosition(6, epoch))).contains(partition);
       assertThat(kafka.findTruncatedPartitions(createPosition(5, epoch))).isEmpty();
+      assertThat(kafka.findMinCompactionLag(partition.topic())).isEmpty();
+      connect
+          .kafka()
+          .createTopic(
+              "compacted",
+              1,
+              1,
+              Map.of("cleanup.policy", "delete,compact", "min.compaction.lag.ms", "60000"));
+      // The producer waits until the broker knows the topic.
+      connect.kafka().produce("compacted", "key", "{}");
+      assertThat(kafka.findMinCompactionLag("compacted")).contains(Duration.ofMinutes(1));
     }
     connect.kafka().produce(partition.topic(), "{\"id\": 3}");
     connect.kafka().produce(partition.topic(), "{\"id\": 4}");

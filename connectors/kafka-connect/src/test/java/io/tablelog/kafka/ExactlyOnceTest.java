@@ -221,7 +221,9 @@ class ExactlyOnceTest extends SinkFixture {
     Throwable failure = catchThrowable(startWorker()::drainRecords);
 
     KnownBugs.expectFailure(
-        "fix-kafka-upgrade-fails-on-expired-marker", () -> assertThat(failure).isNull());
+        "fix-kafka-upgrade-fails-on-expired-marker",
+        "Kafka has deleted the offsets",
+        () -> assertThat(failure).isNull());
     assertThat(failure)
         .hasMessageContainingAll("transaction markers", "0.2.0", "PATCH", "{events-0=2}");
     storeOffset(2L);

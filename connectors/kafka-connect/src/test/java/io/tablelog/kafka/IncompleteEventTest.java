@@ -1,12 +1,16 @@
 package io.tablelog.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.core.schema.SchemaChange;
-import io.tablelog.testing.KnownBugs;
+import io.tablelog.sequencer.ChangeBatch;
+import io.tablelog.sequencer.KeyedTable;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
@@ -200,35 +204,92 @@ class IncompleteEventTest extends SinkFixture {
     assertThat(lookUpRows(2)).extracting(row -> row.get("name")).containsExactly("south");
   }
 
-  @Test
-  void removesTheOldRowOfAWiderKeyWhoseUpdateWasCompacted() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"u", "d", "c"})
+  void refusesAnEventOfAWiderKeyWhosePredecessorWasCompacted(String operation) {
+    enableCompaction();
     createWiderKey();
     produceEvent("c", null, createRow(1, "north", SCORES));
     startWorker().drainRecords();
     produceEvent("u", createRow(1, "north", SCORES), createRow(1, "south", SCORES));
-    produceEvent("u", createRow(1, "south", SCORES), createRow(1, "south", List.of()));
+    produceEvent(
+        operation,
+        operation.equals("c") ? null : createRow(1, "south", SCORES),
+        operation.equals("d") ? null : createRow(1, "south", List.of()));
     log.get(PARTITION).remove(1);
 
-    startWorker().drainRecords();
+    assertThatThrownBy(startWorker()::drainRecords).hasMessageContaining("compaction");
+    assertThat(lookUpRows(1)).extracting(row -> row.get("name")).containsExactly("north");
 
-    int rowCount = lookUpRows(1).size();
-    KnownBugs.expectFailure(
-        "kafka-compacted-update-keeps-old-row", () -> assertThat(rowCount).isEqualTo(1));
+    KeyedTable.of(table)
+        .commitWithoutBatchId(
+            ChangeBatch.builder(table.getDefinition())
+                .addDelete(Map.of("id", 1, "name", "north"))
+                .build());
+    startWorker().drainRecords();
+    assertThat(lookUpRows(1)).hasSize(operation.equals("d") ? 0 : 1);
   }
 
-  @Test
-  void keepsNoLargeValueWhoseUpdateWasCompacted() throws Exception {
-    createTable("debezium", COLUMNS);
-    produceChange("c", createRow(1, "old", SCORES));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void appliesCompactedEventsOfAWiderKeyThatLeaveNoOldRow(int recordsPerCommit) {
+    enableCompaction();
+    createWiderKey();
+    produceEvent("c", null, createRow(1, "north", SCORES));
     startWorker().drainRecords();
-    produceChange("u", createRow(1, "new", SCORES));
-    produceChange("u", createRow(1, PLACEHOLDER, SCORES));
+    produceEvent("c", null, createRow(2, "north", SCORES));
+    produceEvent("u", createRow(2, "north", SCORES), createRow(2, "south", SCORES));
+    produceEvent("u", createRow(1, "north", SCORES), createRow(1, "south", SCORES));
+    produceEvent("u", createRow(1, "south", SCORES), createRow(1, "east", SCORES));
+    produceEvent("d", createRow(2, "south", SCORES), null);
+    produceEvent("c", null, createRow(2, "west", SCORES));
     log.get(PARTITION).remove(1);
 
-    int errorCount = drainWithErrors().size();
+    while (startWorker().pollRecords(recordsPerCommit) > 0) {}
 
-    KnownBugs.expectFailure(
-        "kafka-compacted-update-keeps-old-row", () -> assertThat(errorCount).isEqualTo(1));
+    assertThat(lookUpRows(1)).extracting(row -> row.get("name")).containsExactly("east");
+    assertThat(lookUpRows(2)).extracting(row -> row.get("name")).containsExactly("west");
+  }
+
+  /** The gap is in the commit of another task than the placeholder. */
+  @ParameterizedTest
+  @CsvSource({"debezium, name", "upsert, name", "debezium, scores", "upsert, scores"})
+  void refusesToKeepALargeValueWhoseUpdateWasCompacted(String mode, String column) {
+    enableCompaction();
+    createTable(mode, COLUMNS);
+    boolean hasPlaceholder = column.equals("name");
+    produceChange("c", createRow(1, "old", null));
+    startWorker().drainRecords();
+    produceChange("u", createRow(1, "new", SCORES));
+    produceChange("c", createRow(2, "other", null));
+    produceChange(
+        "u", hasPlaceholder ? createRow(1, PLACEHOLDER, SCORES) : createRow(1, "new", null));
+    log.get(PARTITION).remove(1);
+    startWorker().pollRecords(1);
+
+    assertThat(drainWithErrors())
+        .singleElement()
+        .asString()
+        .contains("[" + column + "]", "compaction");
+
+    produceChange("u", createRow(2, PLACEHOLDER, SCORES));
+    assertThat(drainWithErrors()).isEmpty();
+    assertThat(lookUpRows(2)).containsExactly(Map.of("id", 2L, "name", "other", "scores", SCORES));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsALargeValueIfCompactionHasRemovedNoUnreadRecord(boolean isTransactional) {
+    brokers.isTransactional = isTransactional;
+    brokers.minCompactionLag = Optional.of(Duration.ofDays(isTransactional ? 7 : 0));
+    createTable("debezium", COLUMNS);
+    produceChange("c", createRow(1, "large", null));
+    startWorker().drainRecords();
+    produceChange("u", createRow(1, PLACEHOLDER, SCORES)).timestampMs = System.currentTimeMillis();
+    log.get(PARTITION).remove(0);
+
+    assertThat(drainWithErrors()).isEmpty();
+    assertThat(lookUpRows(1)).containsExactly(Map.of("id", 1L, "name", "large", "scores", SCORES));
   }
 
   @Test
@@ -267,16 +328,25 @@ class IncompleteEventTest extends SinkFixture {
     assertThat(drainWithErrors()).isEmpty();
   }
 
-  @Test
-  void removesTheRowsOfATruncationThatDebeziumSkips() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {SOURCE_SKIPPED_OPERATIONS, SOURCE_REPLACES_NULLS})
+  void refusesEventsUntilTheSourcesSettingIsDeclared(String setting) {
     createTable("debezium", COLUMNS);
-    produceEvent("c", null, createRow(1, "before the truncation", null));
-    produceEvent("c", null, createRow(2, "after the truncation", null));
+    produceEvent("c", null, createRow(1, "ann", null));
+    String value = properties.remove(setting);
 
+    assertThatThrownBy(this::startWorker).hasMessageContaining(setting + "=" + value);
+    properties.put(setting, "maybe");
+    assertThatThrownBy(this::startWorker).hasMessageContaining(setting);
+    properties.put(setting, value);
     startWorker().drainRecords();
 
-    int rowCount = lookUpRows(1).size();
-    KnownBugs.expectFailure("lead-debezium-truncate-ignored", () -> assertThat(rowCount).isZero());
+    assertThat(lookUpRows(1)).hasSize(1);
+  }
+
+  private void enableCompaction() {
+    brokers.isTransactional = false;
+    brokers.minCompactionLag = Optional.of(Duration.ZERO);
   }
 
   private void createWiderKey() {

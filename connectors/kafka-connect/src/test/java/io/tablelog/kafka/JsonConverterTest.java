@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tablelog.testing.KnownBugs;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -13,9 +12,12 @@ import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.transforms.Cast;
 import org.apache.kafka.connect.transforms.ReplaceField;
+import org.apache.kafka.connect.transforms.Transformation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Passes records through Connect's converter, which changes some values. */
@@ -28,6 +30,7 @@ class JsonConverterTest extends SinkFixture {
   void refusesADefaultUntilTheConverterKeepsNulls() {
     createTable("upsert", "id bigint, item boolean");
     properties.put("errors.tolerance", "all");
+    properties.put(SOURCE_REPLACES_NULLS, "false");
     produceValue(convertRow(NULL_CONSENT, false, true));
 
     assertThatThrownBy(startWorker()::drainRecords).hasMessageContaining(REPLACE_NULLS);
@@ -44,16 +47,27 @@ class JsonConverterTest extends SinkFixture {
   }
 
   @Test
-  void storesANullThatTheSourcesConverterReplaced() throws Exception {
+  void refusesADefaultUntilTheSourcesConverterIsDeclared() {
     createTable("upsert", "id bigint, item boolean");
     properties.put("value.converter", JsonConverter.class.getName());
     properties.put("value.converter." + REPLACE_NULLS, "false");
     produceValue(convertRow(NULL_CONSENT, true, false));
 
+    assertThatThrownBy(startWorker()::drainRecords).hasMessageContaining(SOURCE_REPLACES_NULLS);
+    assertThat(lookUpRows(1)).isEmpty();
+  }
+
+  @Test
+  void refusesToFlattenEventsUntilTheSourcesConverterIsDeclared() {
+    createTable("upsert", "id bigint");
+    properties.put("transforms.flatten.type", "io.debezium.transforms.ExtractNewRecordState");
+    produceJson("{'id': 1}");
+
+    assertThatThrownBy(this::startWorker).hasMessageContaining(SOURCE_REPLACES_NULLS);
+    properties.put(SOURCE_REPLACES_NULLS, "false");
     startWorker().drainRecords();
 
-    Object item = lookUpRows(1).get(0).get("item");
-    KnownBugs.expectFailure("kafka-debezium-null-becomes-default", () -> assertThat(item).isNull());
+    assertThat(lookUpRows(1)).hasSize(1);
   }
 
   @ParameterizedTest
@@ -170,26 +184,88 @@ class JsonConverterTest extends SinkFixture {
     assertThat(drainWithErrors()).singleElement().asString().contains("NaN or an infinity");
   }
 
+  /** The record has the NaN under "cost", and a zero under "price". */
+  @ParameterizedTest
+  @CsvSource({"price, cost:price, 1", "price, cost:type, 1", "cost, '', 0"})
+  void refusesANonFiniteNumberUnlessATransformDropsIt(
+      String excluded, String renames, int errorCount) {
+    createTable("append", "id bigint, price double, type double");
+    produceTransformed(
+        true,
+        """
+        {'schema': {'type': 'struct', 'fields': [{'type': 'int64', 'field': 'id'},
+          {'type': 'double', 'field': 'cost'}, {'type': 'double', 'field': 'price'}]},
+          'payload': {'id': 1, 'cost': 'NaN', 'price': 0.0}}
+        """,
+        new ReplaceField.Value<>(),
+        Map.of("exclude", excluded, "renames", renames));
+
+    assertThat(drainWithErrors()).hasSize(errorCount).allMatch(error -> error.contains("NaN"));
+    assertThat(lookUpRows(1)).hasSize(1 - errorCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"string, string", "int32, int"})
+  void refusesANonFiniteNumberThatATransformCasts(String castType, String columnType) {
+    createTable("append", "cost " + columnType);
+    produceTransformed(
+        true,
+        "{'schema': {'type': 'struct', 'fields': [{'type': 'double', 'field': 'cost'}]}, 'payload': {'cost': 'NaN'}}",
+        new Cast.Value<>(),
+        Map.of("spec", "cost:" + castType));
+
+    assertThat(drainWithErrors()).singleElement().asString().contains("NaN or an infinity");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"append", "upsert"})
+  void refusesANonFiniteNumberInAColumnNamedBefore(String mode) {
+    createTable(mode, "id bigint, before struct<id: int, item: double>");
+    Struct before = createRow(Schema.FLOAT64_SCHEMA, Double.NaN);
+    Struct row = createRow("before", before.schema(), before);
+    try (JsonConverter converter = createConverter("schemas.enable", true)) {
+      produceSerialized(converter, converter.fromConnectData("events", row.schema(), row));
+    }
+
+    assertThat(drainWithErrors()).singleElement().asString().contains("NaN or an infinity");
+  }
+
   /** Converts {@code text}, and renames its field "cost" to "price" as a transform does. */
   private void produceRenamed(boolean hasSchema, String text) {
+    produceTransformed(
+        hasSchema, text, new ReplaceField.Value<>(), Map.of("renames", "cost:price"));
+  }
+
+  private void produceTransformed(
+      boolean hasSchema,
+      String text,
+      Transformation<SinkRecord> transform,
+      Map<String, String> settings) {
+    properties.put("transforms", "only");
+    properties.put("transforms.only.type", transform.getClass().getName());
+    settings.forEach((name, value) -> properties.put("transforms.only." + name, value));
     byte[] serialized = text.replace('\'', '"').getBytes(UTF_8);
     try (JsonConverter converter = createConverter("schemas.enable", hasSchema);
-        ReplaceField<SinkRecord> transform = new ReplaceField.Value<>()) {
-      transform.configure(Map.of("renames", "cost:price"));
+        transform) {
+      transform.configure(settings);
       Object value = converter.toConnectData("events", serialized).value();
-      SinkRecord renamed = transform.apply(new SimulatedRecord(PARTITION, 0, 0, null, value));
-      produceRecord(PARTITION, null, renamed.value()).serializedValue = serialized;
+      SinkRecord result = transform.apply(new SimulatedRecord(PARTITION, 0, 0, null, value));
+      produceRecord(PARTITION, null, result.value()).serializedValue = serialized;
     }
   }
 
   private static Struct createRow(Schema itemSchema, Object item) {
+    return createRow("item", itemSchema, item);
+  }
+
+  private static Struct createRow(String itemName, Schema itemSchema, Object item) {
     return new Struct(
             SchemaBuilder.struct()
                 .field("id", Schema.INT32_SCHEMA)
-                .field("item", itemSchema)
+                .field(itemName, itemSchema)
                 .build())
         .put("id", 1)
-        .put("item", item);
+        .put(itemName, item);
   }
 
   private static Object convertRow(Struct row, boolean sourceReplaces, boolean sinkReplaces) {

@@ -47,7 +47,13 @@ class RecordTest extends SinkFixture {
     createTable("debezium", "id bigint, name string");
     properties
         .keySet()
-        .removeAll(List.of("tablelog.table", "tablelog.mode", "consumer.override.isolation.level"));
+        .removeAll(
+            List.of(
+                "tablelog.table",
+                "tablelog.mode",
+                "consumer.override.isolation.level",
+                SOURCE_SKIPPED_OPERATIONS,
+                SOURCE_REPLACES_NULLS));
     Pattern.compile("\"([a-z.-]+)\": \"(.*)\"")
         .matcher(Files.readString(Path.of("../../docs/guides/kafka-connect.md")))
         .results()

@@ -2,6 +2,7 @@ package io.tablelog.kafka;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.sink.SinkRecord;
 
-/** Partitions in memory, where a transaction marker follows each record. */
+/** Partitions in memory, where by default a transaction marker follows each record. */
 final class SimulatedBrokers implements Brokers {
   final Map<TopicPartition, List<SinkRecord>> log = new HashMap<>();
   final Map<TopicPartition, Long> startOffsets = new HashMap<>();
@@ -22,6 +23,13 @@ final class SimulatedBrokers implements Brokers {
 
   String topicId = "first-id";
   boolean hasGroupMembers;
+
+  /** Present if the topics are compacted. */
+  Optional<Duration> minCompactionLag = Optional.empty();
+
+  /** Whether a transaction marker follows each record. */
+  boolean isTransactional = true;
+
   Runnable injectFault = () -> {};
 
   int getLeaderEpoch() {
@@ -30,7 +38,9 @@ final class SimulatedBrokers implements Brokers {
 
   long getEndOffset(TopicPartition partition) {
     List<SinkRecord> records = log.get(partition);
-    return records.isEmpty() ? 0 : records.get(records.size() - 1).kafkaOffset() + 2;
+    return records.isEmpty()
+        ? 0
+        : records.get(records.size() - 1).kafkaOffset() + (isTransactional ? 2 : 1);
   }
 
   /** Starts at the partition's start if {@code firstOffset} is below it, as Connect does. */
@@ -75,6 +85,11 @@ final class SimulatedBrokers implements Brokers {
     return Sets.filter(
         firstOffsets.keySet(),
         partition -> readRecords(partition, firstOffsets.get(partition)).isEmpty());
+  }
+
+  @Override
+  public Optional<Duration> findMinCompactionLag(String topic) {
+    return minCompactionLag;
   }
 
   @Override

@@ -12,6 +12,7 @@ import org.apache.kafka.connect.sink.SinkRecord;
 final class SimulatedRecord extends SinkRecord {
   private final int leaderEpoch;
   byte[] serializedValue = new byte[0];
+  long timestampMs;
 
   SimulatedRecord(
       TopicPartition partition, long offset, int leaderEpoch, Object key, Object value) {
@@ -31,7 +32,7 @@ final class SimulatedRecord extends SinkRecord {
         topic(),
         kafkaPartition(),
         kafkaOffset(),
-        0,
+        timestampMs,
         TimestampType.CREATE_TIME,
         -1,
         serializedValue.length,

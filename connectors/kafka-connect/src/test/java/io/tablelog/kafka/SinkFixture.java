@@ -21,6 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** A warehouse, and topics in memory. */
 abstract class SinkFixture {
   static final TopicPartition PARTITION = new TopicPartition("events", 0);
+  static final String SOURCE_SKIPPED_OPERATIONS = "tablelog.source.skipped.operations";
+  static final String SOURCE_REPLACES_NULLS = "tablelog.source.replace.null.with.default";
 
   final SimulatedBrokers brokers = new SimulatedBrokers();
   final Map<TopicPartition, List<SinkRecord>> log = brokers.log;
@@ -64,10 +66,18 @@ abstract class SinkFixture {
     definition =
         definition.withPartitionSpec(
             PartitionSpec.parseTerms(definition.getSchema(), List.of(partitionTerms)));
-    properties.put("tablelog.mode", mode);
+    setMode(mode);
     table =
         catalog.createTable(
             "users", mode.equals("append") ? definition : definition.withPrimaryKey(List.of("id")));
+  }
+
+  final void setMode(String mode) {
+    properties.put("tablelog.mode", mode);
+    if (mode.equals("debezium")) {
+      properties.put(SOURCE_SKIPPED_OPERATIONS, "none");
+      properties.put(SOURCE_REPLACES_NULLS, "false");
+    }
   }
 
   /** Offsets have gaps, as in a compacted or transactional topic. */

@@ -71,7 +71,7 @@ class StoredPositionTest extends SinkFixture {
       }
     }
     table = catalog.loadTable("users");
-    properties.put("tablelog.mode", mode);
+    setMode(mode);
     for (int partition = 0; partition < 3; partition++) {
       for (int index = 0; index < 4; index++) {
         Map<String, Integer> row = Map.of("id", 10 * partition + index);
