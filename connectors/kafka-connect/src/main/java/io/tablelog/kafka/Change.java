@@ -42,8 +42,13 @@ sealed interface Change {
    *
    * @param expectedRow present if Debezium may have substituted a value of the key; the stored row
    *     must then exist, and have these values
+   * @param mayBeSerialized whether the row must exist because the key may be unparsed text instead
    */
-  record Delete(Row key, @Nullable Row expectedRow) implements Change {}
+  record Delete(Row key, @Nullable Row expectedRow, boolean mayBeSerialized) implements Change {
+    Delete(Row key, @Nullable Row expectedRow) {
+      this(key, expectedRow, /* mayBeSerialized= */ false);
+    }
+  }
 
   /** A tombstone that names only a part of the key, so that the table must have no such row. */
   record PartialDelete(Row partialKey) implements Change {}

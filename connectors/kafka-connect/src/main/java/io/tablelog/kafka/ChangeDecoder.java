@@ -83,9 +83,7 @@ final class ChangeDecoder {
   Optional<Change> decodeChange(SinkRecord record) {
     boolean isEvent = settings.getMode() == SinkSettings.Mode.DEBEZIUM;
     if (record.value() == null) {
-      return isEvent
-          ? decodeEventTombstone(record)
-          : Optional.of(new Change.Delete(convertRecordKey(record), null));
+      return isEvent ? decodeEventTombstone(record) : Optional.of(decodeTombstone(record));
     }
     return Optional.of(isEvent ? decodeEvent(record) : decodeUpsert(record));
   }
@@ -124,8 +122,14 @@ final class ChangeDecoder {
         : List.of(partition, row.encodeValues(columns, keyIndexes));
   }
 
+  private Change decodeTombstone(SinkRecord record) {
+    Row key = convertRecordKey(record);
+    boolean mayBeSerialized = RecordKeys.mayBeSerialized(record.key());
+    return new Change.Delete(key, mayBeSerialized ? key : null, mayBeSerialized);
+  }
+
   private Change decodeUpsert(SinkRecord record) {
-    Object row = Objects.requireNonNull(record.value());
+    Object row = AbsentFields.omitAbsentFields(settings, record);
     BitSet nulls =
         isFlattenedEvent(record) && !settings.declaresFullIdentity()
             ? findAmbiguousNulls(null, row)
@@ -151,6 +155,7 @@ final class ChangeDecoder {
             || (settings.declaresFullIdentity() && (before != null || hasOldKey(record)));
     String operation = String.valueOf(event.get("op"));
     if (operation.equals("d")) {
+      checkPartitioning(record, before);
       return decodeDelete(record, before, isComplete);
     }
     checkArgument(
@@ -159,6 +164,7 @@ final class ChangeDecoder {
         operation);
     boolean isUpdate = operation.equals("u");
     Object after = event.get("after");
+    checkPartitioning(record, after);
     Row row = convertImage(record, after);
     Change.Delete oldKeyDelete = before == null ? null : decodeDelete(record, before, isComplete);
     if (oldKeyDelete != null
@@ -180,6 +186,23 @@ final class ChangeDecoder {
         FULL_IDENTITY_REMEDY);
     boolean mayChangeKey = isUpdate && before == null && !findRecordKey(record).equals(keyIndexes);
     return new Change.Upsert(row, placeholders, nulls, isUpdate, mayChangeKey, oldKeyDelete);
+  }
+
+  /**
+   * Partitions commit in any order, so the events of one row need one partition. The configuration
+   * is at fault otherwise, which fails the task despite {@code errors.tolerance}.
+   */
+  private void checkPartitioning(SinkRecord record, @Nullable Object image) {
+    if (record.originalKafkaPartition() > 0
+        && !settings.declaresPartitioningByTableKey()
+        && !RecordKeys.isPartOfKey(record.key(), image, keyColumns)) {
+      throw new ConnectException(
+          "The topic has several partitions, and the key of the record at %s is not a part of the table's key %s, so the events of one row could apply in another order. Use the source's key for the table, and check key.converter. If all events of one key of the table are in one partition, set %s=true"
+              .formatted(
+                  InvalidRecords.formatLocation(record),
+                  keyColumns,
+                  SinkSettings.PARTITIONED_BY_TABLE_KEY));
+    }
   }
 
   private Change.Delete decodeDelete(

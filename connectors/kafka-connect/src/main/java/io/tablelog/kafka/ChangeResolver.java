@@ -268,6 +268,9 @@ final class ChangeResolver {
       return;
     }
     Row stored = rows.get(encodeKey(delete.key()));
+    checkArgument(
+        stored != null || !delete.mayBeSerialized(),
+        "The key of a tombstone looks serialized, and no row has it; check key.converter. If that text is the column's value, name the column with the transform HoistField$Key");
     BitSet compared = (BitSet) expected.namedColumns().clone();
     // A row that is older than a column has null there.
     expected.namedColumns().stream()

@@ -1,17 +1,11 @@
 package io.tablelog.kafka;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.tablelog.kafka.ConnectValues.findMember;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
-import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,11 +20,6 @@ import org.jspecify.annotations.Nullable;
  * It keeps the low 64 bits of an integer, and reads the text of NaN or an infinity as 0.0.
  */
 final class JsonNumbers {
-  private static final JsonFactory JSON =
-      JsonFactory.builder()
-          .streamReadConstraints(
-              StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
-          .build();
   private static final Set<String> NON_FINITE_TEXTS = Set.of("NaN", "Infinity", "-Infinity");
   private static final List<byte[]> NON_FINITE_ENDS =
       List.of("NaN\"".getBytes(UTF_8), "Infinity\"".getBytes(UTF_8));
@@ -76,17 +65,16 @@ final class JsonNumbers {
     if (!mayHaveChangedNumber(serialized)) {
       return;
     }
-    try (JsonParser parser = JSON.createParser(serialized)) {
-      parser.nextToken();
-      Object document = readValue(parser);
-      Object schema = findMember(document, "schema");
-      if (findMember(schema, "type") != null && findMember(document, "payload") != null) {
-        addNonFiniteNames("", schema, omitOldImage(findMember(document, "payload")));
-      } else if (converted instanceof Struct) {
-        addNonFiniteNames("", EXTERNAL_SCHEMA, omitOldImage(document));
-      }
-    } catch (IOException otherFormat) {
-      // Another converter has read this part.
+    JsonPart part = JsonPart.parseBytes(serialized).orElse(null);
+    if (part == null) {
+      return;
+    }
+    wrappedIntegers.addAll(part.wrappedIntegers());
+    if (part.schema() != null || converted instanceof Struct) {
+      addNonFiniteNames(
+          "",
+          part.schema() == null ? EXTERNAL_SCHEMA : part.schema(),
+          omitOldImage(part.payload()));
     }
   }
 
@@ -97,29 +85,6 @@ final class JsonNumbers {
             && event.get("after") != null
         ? Maps.filterKeys(event, name -> !name.equals("before"))
         : payload;
-  }
-
-  /** Collects wrapped integers, and returns the value with null for other than text. */
-  private @Nullable Object readValue(JsonParser parser) throws IOException {
-    JsonToken token = parser.currentToken();
-    if (token == JsonToken.START_OBJECT) {
-      Map<String, @Nullable Object> members = new HashMap<>();
-      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-        parser.nextToken();
-        members.put(name, readValue(parser));
-      }
-      return members;
-    } else if (token == JsonToken.START_ARRAY) {
-      List<@Nullable Object> elements = new ArrayList<>();
-      while (parser.nextToken() != JsonToken.END_ARRAY) {
-        elements.add(readValue(parser));
-      }
-      return elements;
-    } else if (token == JsonToken.VALUE_NUMBER_INT
-        && parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
-      wrappedIntegers.add(parser.getBigIntegerValue().longValue());
-    }
-    return token == JsonToken.VALUE_STRING ? parser.getText() : null;
   }
 
   /** The converter reads text as a number only where {@code schema} has a floating-point type. */
@@ -151,10 +116,6 @@ final class JsonNumbers {
         }
       }
     }
-  }
-
-  private static @Nullable Object findMember(@Nullable Object parent, String name) {
-    return parent instanceof Map<?, ?> members ? members.get(name) : null;
   }
 
   /** {@code mayBeNonFinite} holds whatever the name, as within a field that has such a number. */

@@ -36,6 +36,7 @@ final class SinkSettings extends AbstractConfig {
   private static final String ISOLATION_LEVEL = "consumer.override.isolation.level";
   private static final String WORKER_ISOLATION_LEVEL = "tablelog.worker-isolation-level";
   static final String SOURCE_REPLACES_NULLS = "tablelog.source.replace.null.with.default";
+  static final String PARTITIONED_BY_TABLE_KEY = "tablelog.source.partitioned-by-table-key";
   private static final String SOURCE_SKIPPED_OPERATIONS = "tablelog.source.skipped.operations";
   private static final String WAREHOUSE = "tablelog.warehouse";
   private static final String TABLE = "tablelog.table";
@@ -118,6 +119,12 @@ final class SinkSettings extends AbstractConfig {
               Importance.HIGH,
               "Whether the producer's converter replaces a null with its field's default. Required for Debezium's events.")
           .define(
+              PARTITIONED_BY_TABLE_KEY,
+              ConfigDef.Type.BOOLEAN,
+              false,
+              Importance.LOW,
+              "Whether all events of one key of the table are in one partition, whatever the records' keys.")
+          .define(
               WORKER_ISOLATION_LEVEL,
               ConfigDef.Type.STRING,
               null,
@@ -126,6 +133,7 @@ final class SinkSettings extends AbstractConfig {
 
   private final Map<String, String> properties;
   private final boolean mayRenameFields;
+  private final boolean mayMoveFields;
   private final boolean discardsOldImages;
 
   SinkSettings(Map<String, String> properties) {
@@ -151,6 +159,11 @@ final class SinkSettings extends AbstractConfig {
         namesOldImage
             || transformSettings.entrySet().stream()
                 .anyMatch(setting -> isRenamingSetting(setting.getKey(), setting.getValue()));
+    this.mayMoveFields =
+        mayRenameFields
+            || flattensEvents()
+            || transformSettings.values().stream()
+                .anyMatch(value -> value.endsWith("ExtractField$Value"));
   }
 
   /** The records do not show what these defaults of Debezium's connector have removed. */
@@ -210,6 +223,15 @@ final class SinkSettings extends AbstractConfig {
   /** Returns whether a transform may give a value another field name than it has in the topic. */
   boolean mayRenameFields() {
     return mayRenameFields;
+  }
+
+  /** Returns whether a transform may rename a field of the value, or change its parent. */
+  boolean mayMoveFields() {
+    return mayMoveFields;
+  }
+
+  boolean declaresPartitioningByTableKey() {
+    return getBoolean(PARTITIONED_BY_TABLE_KEY);
   }
 
   /** Returns whether the records are Debezium's events, and no transform reads their old image. */

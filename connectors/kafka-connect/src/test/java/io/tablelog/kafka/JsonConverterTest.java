@@ -23,6 +23,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Passes records through Connect's converter, which changes some values. */
 class JsonConverterTest extends SinkFixture {
   private static final String REPLACE_NULLS = "replace.null.with.default";
+  private static final String USER_ENVELOPE =
+      """
+      {'payload': {'id': 1, %s}, 'schema': {'type': 'struct', 'fields': [
+        {'field': 'id', 'type': 'int64'}, {'field': 'name', 'type': 'string', 'optional': true},
+        {'field': 'home', 'type': 'struct', 'optional': true, 'fields': [
+          {'field': 'zip', 'type': 'int32', 'optional': true},
+          {'field': 'city', 'type': 'string', 'optional': true}]}]}}
+      """;
   private static final Struct NULL_CONSENT =
       createRow(SchemaBuilder.bool().optional().defaultValue(true).build(), null);
 
@@ -228,6 +236,44 @@ class JsonConverterTest extends SinkFixture {
     }
 
     assertThat(drainWithErrors()).singleElement().asString().contains("NaN or an infinity");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "'name': 'new'                                 | new | Oslo",
+        "'name': null, 'home': {'zip': 2}              |     | Oslo",
+        "'home': {'zip': 2, 'city': null}              | old |",
+        "'name': 'new', 'home': {'city': 'Rome'}       | new | Rome"
+      })
+  void keepsTheValueOfAFieldThatOnlyTheSchemaHas(String members, String name, String city) {
+    createTable("upsert", "id bigint, name string, home struct<zip: int, city: string>");
+    produceValue(Map.of("id", 1, "name", "old", "home", Map.of("zip", 1, "city", "Oslo")));
+    produceTransformed(
+        true, USER_ENVELOPE.formatted(members), new ReplaceField.Value<>(), Map.of());
+
+    startWorker().drainRecords();
+
+    Map<String, Object> row = lookUpRows(1).get(0);
+    assertThat(row.get("name")).isEqualTo(name);
+    assertThat(((Map<?, ?>) row.get("home")).get("city")).isEqualTo(city);
+  }
+
+  @Test
+  void refusesANullThatMayBeARenamedAbsentField() {
+    createTable("upsert", "id bigint, title string, home struct<zip: int, city: string>");
+    for (String members : List.of("'home': null", "'name': null, 'home': null")) {
+      produceTransformed(
+          true,
+          USER_ENVELOPE.formatted(members),
+          new ReplaceField.Value<>(),
+          Map.of("renames", "name:title"));
+    }
+
+    assertThat(drainWithErrors()).singleElement().asString().contains("offset 0 of", "lacks");
+    assertThat(lookUpRows(1)).hasSize(1);
   }
 
   /** Converts {@code text}, and renames its field "cost" to "price" as a transform does. */

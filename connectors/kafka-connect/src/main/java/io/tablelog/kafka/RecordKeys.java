@@ -1,0 +1,61 @@
+package io.tablelog.kafka;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tablelog.core.schema.Field;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.apache.kafka.connect.data.Struct;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the key of a record, by which Kafka orders it, with the key of a table. */
+final class RecordKeys {
+  /** A JSON object or string, or a struct that StringConverter has formatted. */
+  private static final Pattern SERIALIZED_TEXT =
+      Pattern.compile("\\{\\s*\".*}\\s*|\".*\"|Struct\\{.*}", Pattern.DOTALL);
+
+  /** Debezium's ByLogicalTableRouter adds the name of the source table to the key. */
+  private static final String SOURCE_TABLE_FIELD = "__dbz__physicalTableIdentifier";
+
+  private RecordKeys() {}
+
+  /** Returns whether StringConverter or ByteArrayConverter may have left {@code key} unparsed. */
+  static boolean mayBeSerialized(@Nullable Object key) {
+    if (key instanceof String text) {
+      // The formats of a schema registry begin with a zero byte.
+      return text.startsWith("\0") || SERIALIZED_TEXT.matcher(text).matches();
+    }
+    return key instanceof byte[] bytes
+        && SERIALIZED_TEXT.matcher(new String(bytes, ISO_8859_1)).matches();
+  }
+
+  /** Returns whether {@code key} has only values that {@code image} has in {@code keyColumns}. */
+  static boolean isPartOfKey(@Nullable Object key, @Nullable Object image, List<Field> keyColumns) {
+    if (key == null) {
+      return false;
+    }
+    Object parsed = mayBeSerialized(key) ? parseKey(key) : key;
+    if (parsed instanceof Struct || parsed instanceof Map) {
+      return ConnectValues.listMembers(parsed).keySet().stream()
+          .allMatch(
+              name ->
+                  name.equals(SOURCE_TABLE_FIELD)
+                      || Field.findByName(keyColumns, name).isPresent());
+    }
+    return ConnectValues.listMembers(image).entrySet().stream()
+        .filter(member -> Field.findByName(keyColumns, member.getKey()).isPresent())
+        .map(Map.Entry::getValue)
+        .anyMatch(
+            value ->
+                Objects.deepEquals(value, key) || String.valueOf(value).equals(parsed.toString()));
+  }
+
+  private static Object parseKey(Object key) {
+    return JsonPart.parseBytes(key instanceof String text ? text.getBytes(UTF_8) : (byte[]) key)
+        .map(JsonPart::payload)
+        .orElse(key);
+  }
+}
