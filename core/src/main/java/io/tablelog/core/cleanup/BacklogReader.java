@@ -66,7 +66,10 @@ record BacklogReader(
             .thenCombine(
                 findUploadDelays(leases, cutoff, searchesLog),
                 (pins, uploads) ->
-                    Stream.of(List.of(findFormatDelay(), findFenceDelay()), pins, uploads)
+                    Stream.of(
+                            List.of(findFormatDelay(), findFenceDelay(), findMarkerDelay()),
+                            pins,
+                            uploads)
                         .flatMap(List::stream)
                         .flatMap(Optional::stream)
                         .toList())
@@ -154,6 +157,20 @@ record BacklogReader(
             .formatted(reference, header.getFence().getReplicaLocation(), reference);
     return header.hasFence() && header.hasDefinition()
         ? Optional.of(new ErasureDelay(ErasureDelay.Cause.FENCED_TABLE, 0, message))
+        : Optional.empty();
+  }
+
+  private Optional<ErasureDelay> findMarkerDelay() {
+    String message =
+        "With a retention of %s, the delete markers of table %s keep deleted keys for up to %s, despite its erasure deadline of %s; set the properties retention and erasure-deadline in one alteration"
+            .formatted(
+                schedule.retention(),
+                engine.getName(),
+                schedule.markerAge().plus(schedule.retention()).truncatedTo(ChronoUnit.SECONDS),
+                schedule.deadline());
+    return head.getHeader().getDefinition().getPrimaryKey().getSequenceFieldId() != 0
+            && schedule.keepsMarkersBeyondDeadline()
+        ? Optional.of(new ErasureDelay(ErasureDelay.Cause.DELETE_MARKERS, 0, message))
         : Optional.empty();
   }
 

@@ -33,7 +33,7 @@ public record ErasureDelay(Cause cause, long leaseId, String message) {
     SOURCE_FILES,
     /** The table's replica has been promoted, so no commit can rewrite the table's files. */
     FENCED_TABLE,
-    /** Delete markers keep digests of deleted keys until they expire. Only a purge reports this. */
+    /** Delete markers keep deleted keys, or their digests, until they expire. */
     DELETE_MARKERS
   }
 }

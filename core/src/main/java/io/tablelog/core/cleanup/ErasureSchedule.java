@@ -18,8 +18,11 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Divides the time between a delete and its erasure deadline. First the row's file is rewritten,
  * then the versions with the old file expire, and then cleanup erases the metadata.
+ *
+ * @param markerAge the age by which a delete marker expires. Only the table's properties can
+ *     shorten it, because an expired marker lets a late change revive its row.
  */
-public record ErasureSchedule(Duration deadline, Duration retention) {
+public record ErasureSchedule(Duration deadline, Duration retention, Duration markerAge) {
   /** The time outside the retention has this many shares, which are days by default. */
   private static final int SHARE_COUNT = 23;
 
@@ -32,9 +35,20 @@ public record ErasureSchedule(Duration deadline, Duration retention) {
 
   /** Returns the schedule of a table whose versions expire after {@code retention}. */
   public static ErasureSchedule of(TableDefinitionProto definition, Duration retention) {
+    Duration declaredRetention =
+        TableProperties.findRetention(definition).orElse(CleanupOptions.DEFAULT_RETENTION);
+    Duration deadline = resolveDeadline(definition, retention);
     return new ErasureSchedule(
-        TableProperties.findErasureDeadline(definition).orElse(retention.plusDays(SHARE_COUNT)),
-        retention);
+        deadline,
+        retention,
+        Comparators.max(
+                computeShare(deadline, retention),
+                computeShare(resolveDeadline(definition, declaredRetention), declaredRetention))
+            .multipliedBy(PURGE_SHARE_COUNT));
+  }
+
+  private static Duration resolveDeadline(TableDefinitionProto definition, Duration retention) {
+    return TableProperties.findErasureDeadline(definition).orElse(retention.plusDays(SHARE_COUNT));
   }
 
   /** Returns the schedule under the own retention of the table whose root is {@code store}. */
@@ -113,7 +127,17 @@ public record ErasureSchedule(Duration deadline, Duration retention) {
         .multipliedBy(hasBaseline ? 1 : SHARES_PER_FULL_SWEEP);
   }
 
+  /** Returns whether a retention that the table does not declare keeps markers too long. */
+  boolean keepsMarkersBeyondDeadline() {
+    return markerAge.compareTo(getPurgeAge()) > 0
+        && markerAge.plus(retention).plus(getShare()).compareTo(deadline) > 0;
+  }
+
   private Duration getShare() {
+    return computeShare(deadline, retention);
+  }
+
+  private static Duration computeShare(Duration deadline, Duration retention) {
     Duration margin =
         deadline.compareTo(retention) > 0
             ? deadline.minus(retention)

@@ -163,19 +163,32 @@ class DeleteMarkerTest extends WarehouseTest {
     assertThat(table.getDefinition().getProperties()).containsEntry("retention", "29d");
   }
 
-  @Test
-  void keepsItsLifetimeUnderALongStoredRetention() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"8, false", "14, true", "29, true", "90, true"})
+  void keepsItsLifetimeUnderALongStoredRetention(int retentionDayCount, boolean isDelayed) {
     table.alterTable(SchemaChange.setProperty("erasure-deadline", "30d"));
     commitChanges(0, "d,1,30");
+    var unused =
+        table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ofDays(retentionDayCount)));
+
+    assertMarkerExpiresOnTime();
+
+    assertThat(listDelayCauses()).isEqualTo(isDelayed ? List.of("DELETE_MARKERS") : List.of());
+    table.alterTable(
+        SchemaChange.setProperty("retention", retentionDayCount + "d"),
+        SchemaChange.setProperty("erasure-deadline", "30d"));
+    assertThat(listDelayCauses()).isEmpty();
+  }
+
+  @Test
+  void reportsNoDelayUnderALongStoredRetentionWithoutADeadlineOrASequenceColumn() {
     var unused = table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ofDays(29)));
-    elapsedTime = Duration.ofDays(2);
-    runWorker(0);
+    assertThat(listDelayCauses()).isEmpty();
 
-    commitChanges(0, "u,1,20");
+    table.alterTable(
+        SchemaChange.dropPrimaryKey(), SchemaChange.setProperty("erasure-deadline", "30d"));
 
-    List<Object> ids = readIds();
-    KnownBugs.expectFailure(
-        "stored-retention-shortens-delete-markers", () -> assertThat(ids).containsExactly(2));
+    assertThat(listDelayCauses()).isEmpty();
   }
 
   @Test
@@ -198,6 +211,15 @@ class DeleteMarkerTest extends WarehouseTest {
     commitChanges(0, "u,1,5");
 
     assertThat(readIds()).containsExactly(2);
+  }
+
+  private List<String> listDelayCauses() {
+    return catalog
+        .getErasureBacklog("users", CleanupOptions.DEFAULT, Instant.EPOCH)
+        .delays()
+        .stream()
+        .map(delay -> delay.cause().name())
+        .toList();
   }
 
   private void assertMarkerExpiresOnTime() {

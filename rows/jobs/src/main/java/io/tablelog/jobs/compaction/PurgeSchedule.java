@@ -19,10 +19,14 @@ import org.jspecify.annotations.Nullable;
  * When files are rewritten without their deleted rows and dropped columns.
  *
  * @param purgeAge the time after a value's deletion by which its file must be rewritten
+ * @param markerAge the time after a delete by which its marker expires, at least {@code purgeAge}
  * @param droppedColumns null if dropped columns cause no rewrite
  */
 record PurgeSchedule(
-    Duration purgeAge, @Nullable DroppedColumnTracker droppedColumns, MarkerTimes markerTimes) {
+    Duration purgeAge,
+    Duration markerAge,
+    @Nullable DroppedColumnTracker droppedColumns,
+    MarkerTimes markerTimes) {
   /**
    * One statement may delete from every file, so rewrites are spread over this share of the age.
    */
@@ -38,13 +42,12 @@ record PurgeSchedule(
       TableDefinition definition,
       @Nullable DroppedColumnTracker droppedColumns,
       MarkerTimes markerTimes) {
-    return new PurgeSchedule(
+    ErasureSchedule schedule =
         Transfers.awaitResult(
-                ErasureSchedule.loadSchedule(
-                    tableStore, TableDefinitionCodec.encodeDefinition(definition)))
-            .getPurgeAge(),
-        droppedColumns,
-        markerTimes);
+            ErasureSchedule.loadSchedule(
+                tableStore, TableDefinitionCodec.encodeDefinition(definition)));
+    return new PurgeSchedule(
+        schedule.getPurgeAge(), schedule.markerAge(), droppedColumns, markerTimes);
   }
 
   /** Does the I/O for {@link #findDeadlines} of each of {@code partitions}. */
@@ -95,14 +98,14 @@ record PurgeSchedule(
     return (isRecordedAsYoung(file, now)
             ? MarkerTimes.getRecordedTime(file)
             : markerTimes.resolveDeletionTime(file, now))
-        .plus(purgeAge);
+        .plus(markerAge);
   }
 
   /** Such a marker file is not due, whatever time the store has for it. */
   private boolean isRecordedAsYoung(DataFile file, Instant now) {
     Instant time = MarkerTimes.getRecordedTime(file);
     return !time.isAfter(now.plus(MarkerTimes.MAX_SKEW))
-        && computeDueTime(file, time.plus(purgeAge)).isAfter(now);
+        && computeDueTime(file, time.plus(markerAge)).isAfter(now);
   }
 
   /**

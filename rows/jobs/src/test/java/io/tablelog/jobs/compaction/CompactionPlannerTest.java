@@ -152,6 +152,7 @@ class CompactionPlannerTest {
             options,
             new PurgeSchedule(
                 PURGE_AGE,
+                /* markerAge= */ PURGE_AGE,
                 /* droppedColumns= */ null,
                 new MarkerTimes(new MemoryObjectStore(InstantSource.system()))),
             IDLE_TIMEOUT,
