@@ -7,6 +7,8 @@ import java.util.function.Function;
 
 /** A subcommand that works on the catalog which the global options name. */
 public abstract class CatalogCommand extends BaseCommand {
+  private volatile Runnable signalAction = () -> {};
+
   protected abstract void runWithCatalog(Catalog catalog) throws Exception;
 
   @Override
@@ -20,9 +22,31 @@ public abstract class CatalogCommand extends BaseCommand {
             .setServers(options.getServers())
             .setRequestTimeout(options.getTimeout());
 
-    try (Catalog catalog = builder.build()) {
+    Catalog catalog = builder.build();
+    // Closing the catalog releases the leases, whose pins would delay cleanup and erasure.
+    Thread hook =
+        new Thread(
+            () -> {
+              signalAction.run();
+              closeCatalog(catalog);
+            });
+    try {
+      Runtime.getRuntime().addShutdownHook(hook);
       runWithCatalog(catalog);
+    } finally {
+      closeCatalog(catalog);
+      Processes.removeShutdownHook(hook);
     }
+  }
+
+  /** Sets what runs after SIGTERM or SIGINT, before the catalog closes. */
+  protected final void setSignalAction(Runnable action) {
+    signalAction = action;
+  }
+
+  /** The JVM halts when the hook returns, so that must wait for a closure by the main thread. */
+  private synchronized void closeCatalog(Catalog catalog) {
+    catalog.close();
   }
 
   /** Throws {@link IllegalArgumentException} for bad usage, before any storage request. */

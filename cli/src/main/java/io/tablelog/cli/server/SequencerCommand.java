@@ -79,14 +79,7 @@ public final class SequencerCommand extends CatalogCommand {
   @Override
   protected void runWithCatalog(Catalog catalog) throws IOException, InterruptedException {
     try (SequencerServer server = startServer(catalog)) {
-      // Closing the catalog releases the leases, which pin versions.
-      Runtime.getRuntime()
-          .addShutdownHook(
-              new Thread(
-                  () -> {
-                    server.close();
-                    catalog.close();
-                  }));
+      setSignalAction(server::close);
       String address = HostAndPort.fromParts(bindAddress, server.getPort()).toString();
       printResult(Map.of("address", address), ChildSequencer.ADDRESS_PREFIX + address);
       if (supervised) {

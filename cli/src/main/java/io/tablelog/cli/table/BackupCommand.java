@@ -4,7 +4,6 @@ import static io.tablelog.cli.framework.Quantities.formatByteCount;
 import static io.tablelog.cli.framework.Quantities.formatCount;
 
 import io.tablelog.cli.framework.CatalogCommand;
-import io.tablelog.cli.framework.Processes;
 import io.tablelog.cli.framework.ProgressReporter;
 import io.tablelog.client.Backup;
 import io.tablelog.client.BackupResult;
@@ -52,18 +51,11 @@ public final class BackupCommand extends CatalogCommand {
   protected void runWithCatalog(Catalog catalog) {
     try (Catalog target = RemoteWarehouse.openCatalog(targetWarehouse, getOptions());
         Backup backup = Backup.openBackup(catalog, tableName, target)) {
-      // Closing the catalog releases the pin, which would otherwise delay cleanup and erasure.
-      Thread hook = new Thread(catalog::close);
-      Runtime.getRuntime().addShutdownHook(hook);
-      try {
-        if (isContinuous) {
-          backup.copyContinuously(this::printNewVersion);
-        } else {
-          printNewVersion(
-              ProgressReporter.runWithProgress(getConsole(), "copying", backup::copyChanges));
-        }
-      } finally {
-        Processes.removeShutdownHook(hook);
+      if (isContinuous) {
+        backup.copyContinuously(this::printNewVersion);
+      } else {
+        printNewVersion(
+            ProgressReporter.runWithProgress(getConsole(), "copying", backup::copyChanges));
       }
     }
   }

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static io.tablelog.cli.framework.Quantities.formatByteCount;
 
 import io.tablelog.cli.framework.CatalogCommand;
-import io.tablelog.cli.framework.Processes;
 import io.tablelog.cli.framework.ProgressReporter;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.TableUnavailableException;
@@ -76,35 +75,21 @@ public final class MaintainCommand extends CatalogCommand {
             ProgressReporter.runWithProgress(getConsole(), "Maintaining", worker::runOnce));
       } else {
         tableName.ifPresent(name -> checkTableExists(catalog, name));
-        runUntilStopped(catalog, worker);
+        runUntilStopped(worker);
       }
     }
   }
 
-  private void runUntilStopped(Catalog catalog, MaintenanceWorker worker)
-      throws InterruptedException {
-    // Closing the catalog releases this worker's partitions to the others at once.
-    Thread hook =
-        new Thread(
-            () -> {
-              worker.close();
-              catalog.close();
-            });
-    Runtime.getRuntime().addShutdownHook(hook);
-    try {
-      worker.startMaintenance();
-      if (supervised) {
-        Thread.setDefaultUncaughtExceptionHandler(MaintainCommand::haltWorker);
-        getConsole()
-            .printResult(output -> SupervisorChannel.sendStatuses(worker, System.in, output));
-      } else {
-        getConsole()
-            .printMessage(
-                "Maintaining %s until stopped.".formatted(tableName.orElse("all tables")));
-        new CountDownLatch(1).await();
-      }
-    } finally {
-      Processes.removeShutdownHook(hook);
+  private void runUntilStopped(MaintenanceWorker worker) throws InterruptedException {
+    setSignalAction(worker::close);
+    worker.startMaintenance();
+    if (supervised) {
+      Thread.setDefaultUncaughtExceptionHandler(MaintainCommand::haltWorker);
+      getConsole().printResult(output -> SupervisorChannel.sendStatuses(worker, System.in, output));
+    } else {
+      getConsole()
+          .printMessage("Maintaining %s until stopped.".formatted(tableName.orElse("all tables")));
+      new CountDownLatch(1).await();
     }
   }
 
