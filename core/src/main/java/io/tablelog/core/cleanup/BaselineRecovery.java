@@ -131,26 +131,29 @@ record BaselineRecovery(CleanupContext context, TableState head) {
   }
 
   private CompletableFuture<ControlState> replayControlState(LogFile last) {
+    return replayWithoutDigests(context.engine().getLog(), last.getSequence())
+        .thenApply(
+            state -> {
+              if (!state.matchesDigests(last.body())) {
+                throw createFailure("the predicate of a lease");
+              }
+              return state;
+            });
+  }
+
+  /** Yields the state after log object {@code sequence}, whose leases may lack their predicates. */
+  static CompletableFuture<ControlState> replayWithoutDigests(LogReader log, long sequence) {
     ControlState[] state = {ControlState.EMPTY};
-    return context
-        .engine()
-        .getLog()
-        .visitRange(
+    return log.visitRange(
             1,
-            last.getSequence(),
+            sequence,
             file -> {
               state[0] =
                   StateTransition.replayWithoutDigests(
                       state[0], file.body().getPreviousChecksum(), file);
               return completedFuture(true);
             })
-        .thenApply(
-            unused -> {
-              if (!state[0].matchesDigests(last.body())) {
-                throw createFailure("the predicate of a lease");
-              }
-              return state[0];
-            });
+        .thenApply(unused -> state[0]);
   }
 
   private DamagedPartException createFailure(String lostState) {

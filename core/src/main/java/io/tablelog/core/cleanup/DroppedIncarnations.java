@@ -5,9 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogSearch;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.state.StateTransition;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -62,11 +64,41 @@ record DroppedIncarnations(TableEngine engine) {
       return completedFuture(Optional.empty());
     }
     return Futures.recoverFailure(
-        engine.runAtVersion(dropVersion - 1, last -> completedFuture(Optional.of(last.header()))),
+        engine
+            .runAtVersion(dropVersion - 1, last -> completedFuture(last.header()))
+            .exceptionallyCompose(
+                failure ->
+                    BaselineRecovery.findDamage(failure).isPresent()
+                        ? replayLastHeader(dropVersion)
+                        : CompletableFuture.failedFuture(failure))
+            .thenApply(Optional::of),
         ServiceException.class,
         failure ->
             failure.getCode() == ServiceException.Code.VERSION_UNAVAILABLE
                 ? completedFuture(Optional.empty())
                 : CompletableFuture.failedFuture(failure));
+  }
+
+  /**
+   * Needs only the log. A baseline before a drop is replaced once the drop has expired, so that
+   * expiry must not depend on the baseline.
+   */
+  private CompletableFuture<TableHeader> replayLastHeader(long dropVersion) {
+    LogReader log = engine.getLog();
+    return LogSearch.findVersion(log, engine.findState().orElseThrow().getSequence(), dropVersion)
+        .thenCompose(log::readFile)
+        .thenCompose(
+            file ->
+                BaselineRecovery.replayWithoutDigests(log, file.getSequence() - 1)
+                    .thenApply(
+                        before -> {
+                          StateTransition transition =
+                              new StateTransition(
+                                  before, file.getSequence(), file.body().getTimestampMs());
+                          file.body().getRecordsList().stream()
+                              .takeWhile(record -> record.getEntry().getVersion() != dropVersion)
+                              .forEach(transition::applyRecord);
+                          return transition.finishTransition().getHeader();
+                        }));
   }
 }

@@ -1,49 +1,80 @@
 package io.tablelog.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
+import io.tablelog.client.AsyncTransaction;
 import io.tablelog.core.checkpoint.Baselines;
 import io.tablelog.core.cleanup.CleanupOptions;
-import io.tablelog.testing.KnownBugs;
+import io.tablelog.core.file.DataFile;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs cleanup after the loss of a baseline that no checkpoint can replace. */
 class DamagedBaselineTest extends ScenarioTest {
-  @Test
-  void completesAPassIfTheTableWasDroppedAfterTheLostBaseline() throws Exception {
-    appendAndClose("a");
+  private static final String BASELINE_PREFIX = StoredTable.PREFIX + Baselines.KEY_PREFIX;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoversOnceADropAfterTheLostBaselineHasExpired(boolean isCreatedAgain) {
+    DataFile dropped = appendAndClose("a");
     appendAndClose("b");
     deleteRows("b");
     loop.advanceTime(Duration.ofDays(9));
     loop.awaitResult(startClient().catalog().dropTable(Cluster.TABLE));
-    createTable();
-    runCleanup(CleanupOptions.DEFAULT);
-    String prefix = StoredTable.PREFIX + Baselines.KEY_PREFIX;
-    Map<String, byte[]> backup =
-        Maps.toMap(
-            Lists.transform(storage.listKeys(prefix), key -> prefix + key),
-            key -> storage.objects.getObject(key).join().orElseThrow().bytes());
-    assertThat(backup).isNotEmpty();
-    storage.objects.deleteObjects(List.copyOf(backup.keySet())).join();
-    model.erasure.recordBaselineLoss();
-
-    // A pass that repairs the baseline may fail too, so only the second one must succeed.
-    var unused = catchThrowable(() -> runCleanup(CleanupOptions.DEFAULT));
-    Throwable failure = catchThrowable(() -> runCleanup(CleanupOptions.DEFAULT));
-
-    if (failure != null) {
-      assertThat(failure).hasMessageContainingAll("baseline", "is damaged");
+    if (isCreatedAgain) {
+      createTable();
     }
-    KnownBugs.expectFailure(
-        "cleanup-stops-at-damaged-baseline", () -> assertThat(failure).isNull());
-
-    backup.forEach((key, bytes) -> storage.objects.putObject(key, bytes).join());
     runCleanup(CleanupOptions.DEFAULT);
+    deleteBaseline();
+
+    // Only the baseline listed the dropped table's files, which an undrop still needs.
+    loop.advanceTime(Duration.ofDays(6));
+    assertThatThrownBy(() -> runCleanup(CleanupOptions.DEFAULT))
+        .hasMessageContainingAll("baseline", "is damaged");
+    assertThat(hasObject(dropped)).isTrue();
+
+    loop.advanceTime(Duration.ofDays(2));
+    runCleanup(CleanupOptions.DEFAULT);
+
+    assertThat(hasObject(dropped)).isFalse();
+    assertThat(storage.listKeys(BASELINE_PREFIX)).isNotEmpty();
+    if (!isCreatedAgain) {
+      createTable();
+    }
+  }
+
+  @Test
+  void recoversOnceALeaseWithAPredicateAtTheLostBaselineHasExpired() {
+    appendAndClose("a");
+    appendAndClose("b");
+    deleteRows("b");
+    AsyncTransaction transaction = loop.awaitResult(openTable().table.beginTransaction());
+    loop.awaitResult(transaction.declareRewrite(RowFilter.matchTag("a").predicate()));
+    DataFile removed = appendAndClose("c");
+    runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO).withErasesNow(true));
+    loop.awaitResult(transaction.close());
+    deleteBaseline();
+    assertThatThrownBy(() -> runCleanup(CleanupOptions.DEFAULT))
+        .hasMessageContainingAll("baseline", "is damaged");
+    deleteRows("c");
+
+    loop.advanceTime(Duration.ofDays(8));
+    runCleanup(CleanupOptions.DEFAULT);
+
+    assertThat(hasObject(removed)).isFalse();
+    assertThat(storage.listKeys(BASELINE_PREFIX)).isNotEmpty();
+  }
+
+  private void deleteBaseline() {
+    List<String> keys =
+        Lists.transform(storage.listKeys(BASELINE_PREFIX), key -> BASELINE_PREFIX + key);
+    assertThat(keys).isNotEmpty();
+    storage.objects.deleteObjects(List.copyOf(keys)).join();
+    model.erasure.recordBaselineLoss();
   }
 }
