@@ -4,8 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static io.tablelog.client.Blocking.awaitResult;
 
-import com.google.common.base.Throwables;
-import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.catalog.DirectoryHead;
 import io.tablelog.core.cleanup.ReplicaSweep;
@@ -18,8 +16,6 @@ import io.tablelog.core.format.TableNaming;
 import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.lease.LeaseTarget;
 import io.tablelog.core.log.LogReader;
-import io.tablelog.core.log.RedactedLogException;
-import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.state.TableState;
@@ -273,7 +269,7 @@ public final class Backup implements AutoCloseable {
             objectCount.get(),
             byteCount.get());
       } catch (RuntimeException failure) {
-        if (!isMissingObject(failure)
+        if (!MissingObjects.isMissingObject(failure)
             || (attemptCount >= MIN_ATTEMPT_COUNT
                 && listDecisions(head).equals(listDecisions(awaitResult(engine.confirmHead()))))) {
           throw Failures.translateFailure(failure);
@@ -328,15 +324,6 @@ public final class Backup implements AutoCloseable {
     }
     uncheckedBaseline = null;
     return result;
-  }
-
-  private static boolean isMissingObject(RuntimeException failure) {
-    return Iterables.any(
-        Throwables.getCausalChain(failure),
-        cause ->
-            cause instanceof DamagedPartException
-                || cause instanceof RedactedLogException
-                || cause instanceof VersionUnavailableException);
   }
 
   private static List<Object> listDecisions(TableState head) {

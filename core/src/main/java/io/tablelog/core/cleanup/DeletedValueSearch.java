@@ -16,6 +16,7 @@ import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.index.FileIndex;
 import io.tablelog.core.index.FileSets;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogRedaction;
@@ -98,7 +99,9 @@ final class DeletedValueSearch {
               includeSequence(reader.getErasableSequence());
               return completedFuture(null);
             })
-        .thenCompose(unused -> searchLiveFiles())
+        .thenCompose(
+            unused ->
+                engine.runAtVersion(header.getVersion(), head -> searchLiveFiles(head.files())))
         .thenCompose(unused -> addImportLocations(header))
         .thenCompose(
             unused ->
@@ -119,7 +122,7 @@ final class DeletedValueSearch {
   private Optional<Instant> findDigestExpiryTime() {
     ErasureSchedule schedule = reader.schedule();
     return lastDigestTime.map(
-        time -> time.plus(schedule.getPurgeAge()).plus(schedule.retention()).plus(EXPIRY_MARGIN));
+        time -> time.plus(schedule.markerAge()).plus(schedule.retention()).plus(EXPIRY_MARGIN));
   }
 
   private CompletableFuture<Void> searchLog() {
@@ -299,13 +302,11 @@ final class DeletedValueSearch {
         .thenCompose(this::storesDroppedColumn);
   }
 
-  private CompletableFuture<Void> searchLiveFiles() {
+  private CompletableFuture<Void> searchLiveFiles(FileIndex files) {
     ByteString[] token = {ByteString.EMPTY};
     return Futures.repeatStep(
         () ->
-            reader
-                .head()
-                .files()
+            files
                 .scanFiles(
                     BoundPredicate.ALWAYS_TRUE,
                     StatisticsSelection.of(Set.of()),

@@ -1,6 +1,7 @@
 package io.tablelog.maintenance;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.tablelog.maintenance.UnpinnedSteps.runStep;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
@@ -189,7 +190,7 @@ final class PurgeJob {
                         .findOldestDrop(file)
                         .handle((drop, failure) -> failure != null || drop.isPresent()),
             lastValues);
-    lastValues = catalog.findDeletedValues(reference, options, query);
+    lastValues = runStep(() -> catalog.findDeletedValues(reference, options, query));
     return lastValues;
   }
 
@@ -273,7 +274,7 @@ final class PurgeJob {
    */
   private <T> Optional<T> applyToTable(Function<Table, T> function) {
     try {
-      return Optional.of(function.apply(catalog.loadTable(reference)));
+      return Optional.of(runStep(() -> function.apply(catalog.loadTable(reference))));
     } catch (TableNotFoundException | TableDroppedException dropped) {
       return Optional.empty();
     }
@@ -298,7 +299,8 @@ final class PurgeJob {
   }
 
   private void runCleanup() {
-    deletedObjectCount += catalog.cleanupTable(reference, options).countDeletedObjects();
+    deletedObjectCount +=
+        runStep(() -> catalog.cleanupTable(reference, options)).countDeletedObjects();
   }
 
   private boolean hasDelay(ErasureDelay.Cause cause) {
@@ -311,7 +313,7 @@ final class PurgeJob {
 
   /** Omits the uncommitted files, which only the result needs. */
   private ErasureBacklog readBacklog() {
-    return catalog.getErasureBacklog(reference, options, Instant.EPOCH);
+    return runStep(() -> catalog.getErasureBacklog(reference, options, Instant.EPOCH));
   }
 
   private PurgeResult createResult(
@@ -319,7 +321,8 @@ final class PurgeJob {
       throws InterruptedException {
     List<ErasureDelay> predecessors = new ArrayList<>();
     boolean arePredecessorsErased = purgePredecessors(predecessors);
-    ErasureBacklog backlog = catalog.getErasureBacklog(reference, options, startTime);
+    ErasureBacklog backlog =
+        runStep(() -> catalog.getErasureBacklog(reference, options, startTime));
     boolean needsRewrite = values.hasLiveFiles() || values.digestExpiryTime().isPresent();
     boolean isBlockedByFence = needsRewrite && hasDelay(backlog, ErasureDelay.Cause.FENCED_TABLE);
     Optional<ErasureDelay> standaloneExport =

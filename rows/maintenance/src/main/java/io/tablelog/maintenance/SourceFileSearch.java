@@ -19,22 +19,26 @@ final class SourceFileSearch {
   private SourceFileSearch() {}
 
   static Optional<ErasureDelay> findDelay(Catalog catalog, String reference) {
-    List<String> examples = new ArrayList<>();
-    AtomicLong fileCount = new AtomicLong();
     try {
-      SourceErasure.eraseCommitFiles(
-          catalog,
-          reference,
-          location -> {
-            if (fileCount.incrementAndGet() <= MAX_NAMED_FILE_COUNT) {
-              examples.add(location);
-            }
-          });
+      return UnpinnedSteps.runStep(() -> searchSource(catalog, reference));
     } catch (TablelogException | IllegalStateException failure) {
       return createDelay(
           "Cannot search the adopted source for objects with deleted rows, or empty its Delta commit files: "
               + failure.getMessage());
     }
+  }
+
+  private static Optional<ErasureDelay> searchSource(Catalog catalog, String reference) {
+    List<String> examples = new ArrayList<>();
+    AtomicLong fileCount = new AtomicLong();
+    SourceErasure.eraseCommitFiles(
+        catalog,
+        reference,
+        location -> {
+          if (fileCount.incrementAndGet() <= MAX_NAMED_FILE_COUNT) {
+            examples.add(location);
+          }
+        });
     return examples.isEmpty()
         ? Optional.empty()
         : createDelay(

@@ -3,6 +3,7 @@ package io.tablelog.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Suppliers;
 import com.google.common.reflect.Reflection;
 import io.tablelog.client.Append;
 import io.tablelog.client.Backup;
@@ -38,7 +39,9 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -320,6 +323,37 @@ class ErasureCoverageTest extends WarehouseTest {
   }
 
   @Test
+  void completesAPurgeWhoseVersionAnotherPassExpires() throws Exception {
+    CleanupOptions options =
+        CleanupOptions.DEFAULT.withRetention(Duration.ZERO).withErasesNow(true);
+    appendFiles(0, 1, 100);
+    AtomicInteger nextId = new AtomicInteger();
+    Runnable deleteAndErase =
+        () -> {
+          // A checkpoint is deleted once its successor's first version has expired.
+          for (int passCount = 0; passCount < 3; passCount++) {
+            deleteRow(nextId.getAndIncrement());
+            var unused = table.runCleanup(options);
+          }
+        };
+
+    AtomicInteger remainingCount = new AtomicInteger(-1);
+    for (int readCount = 0; remainingCount.get() < 0; readCount++) {
+      deleteAndErase.run();
+      remainingCount.set(readCount);
+      Catalog intercepted =
+          openCatalog(
+              Catalog.builder()
+                  .setObjectStore(interceptMetadataRead(remainingCount, deleteAndErase)),
+              clock);
+      try (MaintenanceWorker worker = new MaintenanceWorker(intercepted, WorkerSettings.DEFAULT)) {
+        assertThat(worker.purgeTable("t", Predicates.alwaysTrue(), options).complete()).isTrue();
+      }
+    }
+    assertExpectedRows();
+  }
+
+  @Test
   void maintainsAWarehouseWithAReplica() {
     Catalog source = openCatalog(Duration.ZERO);
     source.createTable("copied", DEFINITION);
@@ -419,6 +453,26 @@ class ErasureCoverageTest extends WarehouseTest {
       writer.writeBatch(rows);
       return writer.finishFiles().get(0);
     }
+  }
+
+  /** Runs {@code action} before the read of file metadata that follows {@code readCount} others. */
+  private ObjectStore interceptMetadataRead(AtomicInteger readCount, Runnable action) {
+    Supplier<CompletableFuture<Void>> startOnce =
+        Suppliers.memoize(
+            () -> CompletableFuture.runAsync(action, task -> new Thread(task).start()));
+    return Reflection.newProxy(
+        ObjectStore.class,
+        (proxy, method, arguments) ->
+            method.getName().equals("getRange")
+                    && arguments[0] instanceof String key
+                    && key.contains("/metadata/")
+                    // A hedged copy of the read must wait too.
+                    && readCount.getAndDecrement() <= 0
+                ? startOnce
+                    .get()
+                    .thenCompose(
+                        unused -> store.getRange(key, (long) arguments[1], (int) arguments[2]))
+                : method.invoke(store, arguments));
   }
 
   private void promoteReplica() {
