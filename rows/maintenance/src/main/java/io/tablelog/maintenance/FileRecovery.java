@@ -14,6 +14,7 @@ import io.tablelog.core.schema.PartitionSpec;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.importing.FileInspector;
 import io.tablelog.jobs.importing.MigratedFiles;
+import io.tablelog.jobs.importing.SourceDescriptions;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.batch.ScalarVector;
 import io.tablelog.parquet.read.OpenedFile;
@@ -30,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -39,6 +41,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.LoggerFactory;
 
 /**
  * Describes the redacted files of {@code replay} again. The content hash in the log confirms a
@@ -57,6 +60,9 @@ record FileRecovery(
         .filter(file -> !file.omitsStatistics())
         .forEach(replay::acceptDescription);
     replay.getImports().forEach(this::describeImportedFiles);
+    if (replay.listRedactedFiles().stream().anyMatch(file -> file.findUpload() == null)) {
+      replay.findMigratedState().ifPresent(this::describeFromSource);
+    }
     int unconfirmedCount = replay.listRedactedFiles().size();
     if (unconfirmedCount > 0) {
       replay.acceptLaterDescriptions();
@@ -205,6 +211,23 @@ record FileRecovery(
       Transfers.runOnThreads(
               candidates, CONCURRENT_READ_COUNT, object -> describeMigratedFile(directory, object))
           .forEach(descriptions -> descriptions.forEach(replay::acceptDescription));
+    }
+  }
+
+  /** The hash of a migrated file may cover statistics or a partition that only its source has. */
+  private void describeFromSource(RedactedReplay.MigratedState migrated) {
+    for (SourceDescriptions descriptions : ServiceLoader.load(SourceDescriptions.class)) {
+      try {
+        descriptions.visitFiles(
+            fileStores, migrated.source(), migrated.definition(), replay::acceptDescription);
+      } catch (RuntimeException failure) {
+        // Later log entries may still describe the files, and the repair fails if they do not.
+        LoggerFactory.getLogger(FileRecovery.class)
+            .warn(
+                "Cannot read the metadata of the source {}: {}",
+                migrated.source().getRoot(),
+                failure.toString());
+      }
     }
   }
 

@@ -14,6 +14,8 @@ import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.MigrationSource;
+import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.index.FileSets;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
@@ -35,6 +37,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,6 +49,9 @@ import org.jspecify.annotations.Nullable;
  * some lack their descriptions. It holds all of them in memory. Not thread-safe.
  */
 final class RedactedReplay {
+  /** The source and the definition after a step of a migration. */
+  record MigratedState(MigrationSource source, TableDefinition definition) {}
+
   private final LogReader log;
   private final PartStore parts;
   private final LogObject head;
@@ -56,6 +62,7 @@ final class RedactedReplay {
   private final Set<Long> redactedHashes = new HashSet<>();
   private final Deque<TableDefinition> definitions = new ArrayDeque<>();
   private final Map<String, TableDefinition> definitionsByImportLocation = new LinkedHashMap<>();
+  private @Nullable MigratedState migratedState;
   private ControlState control = ControlState.EMPTY;
   private LogPosition position;
   private long horizonSequence;
@@ -105,13 +112,18 @@ final class RedactedReplay {
     return definitionsByImportLocation;
   }
 
+  /** Returns the state after the last replayed step of a migration. */
+  Optional<MigratedState> findMigratedState() {
+    return Optional.ofNullable(migratedState);
+  }
+
   /** Returns the live files that still lack their descriptions. */
   List<DataFile> listRedactedFiles() {
     return List.copyOf(Maps.filterKeys(files, redactedHashes::contains).values());
   }
 
   /** Gives {@code description} to the redacted live file that has its content hash, if any. */
-  void acceptDescription(DataFile description) {
+  synchronized void acceptDescription(DataFile description) {
     long hash = FileRedaction.getContentHash(description);
     if (redactedHashes.remove(hash)) {
       files.computeIfPresent(
@@ -176,11 +188,22 @@ final class RedactedReplay {
   private CompletableFuture<Boolean> applyObject(LogFile object) {
     control = StateTransition.replayWithoutDigests(control, position.checksum(), object);
     position = LogPosition.of(object);
+    recordMigratedState(control.getHeader());
     matchesDigests =
         object.getSequence() >= horizonSequence && control.matchesDigests(object.body());
     return Futures.mapConcurrently(
             object.getEntries(), 1, entry -> applyEntry(entry, object.body().hasRedaction()))
         .thenApply(unused -> !matchesDigests);
+  }
+
+  private void recordMigratedState(TableHeader header) {
+    MigrationSource source = Iterables.getLast(header.getSourcesList(), null);
+    if (source != null
+        && header.hasDefinition()
+        && (migratedState == null || !migratedState.source().equals(source))) {
+      migratedState =
+          new MigratedState(source, TableDefinitionCodec.decodeDefinition(header.getDefinition()));
+    }
   }
 
   private CompletableFuture<Void> applyEntry(Entry entry, boolean isRedacted) {

@@ -1,14 +1,13 @@
 package io.tablelog.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tablelog.client.Catalog;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.maintenance.TableRepair;
-import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,21 +69,22 @@ class MigratedRepairTest extends MigrationTestBase {
         .containsExactly(Arrays.asList(null, 1));
   }
 
-  @Test
-  void rebuildsALostBaselineFromFilesWithTheSourcesStatistics() throws Exception {
-    TestSource source = createSource("delta");
-    source.appendFile(1);
+  @ParameterizedTest
+  @ValueSource(strings = {"delta", "iceberg2", "iceberg3"})
+  void rebuildsALostBaselineFromFilesWithTheSourcesStatistics(String format) throws Exception {
+    TestSource source = createSource(format);
+    source.deleteRow(source.appendFile(1), 2);
     source.appendFile(2);
     migrateSource(source, source.createOptions().setInspectsSample(true));
     adoptSource(source);
     deletePartition(2);
+    source.files = source.files.stream().filter(file -> file.part() != 2).toList();
+    loadTable().alterTable(SchemaChange.setProperty("comment", "altered after the adoption"));
     deleteBaselineAndCheckpoints();
 
-    KnownBugs.expectFailure(
-        "repair-misses-files-with-source-statistics",
-        () ->
-            assertThatCode(() -> new TableRepair(catalog, NAME).runRepair())
-                .doesNotThrowAnyException());
+    assertThat(new TableRepair(catalog, NAME).runRepair().filesWithoutStatisticsCount()).isZero();
+
+    source.assertSameRows(loadTable());
   }
 
   private void deleteBaselineAndCheckpoints() throws IOException {
