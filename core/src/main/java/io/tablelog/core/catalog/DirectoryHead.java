@@ -16,6 +16,16 @@ public record DirectoryHead(String directory, ReadResponse head) {
     return 2 * incarnation + (exists ? 0 : 1) + renameCount;
   }
 
+  /** Returns whether a table of {@code entry} may have had {@code name} at some time. */
+  public static boolean mayHaveHadName(DirectoryEntry entry, String name) {
+    return entry.getName().equals(name)
+        || TableNames.resolveNaming(entry.getDirectory(), TableNaming.getDefaultInstance())
+            .getName()
+            .equals(name)
+        || entry.getFormerNamesList().contains(name)
+        || entry.getFormerNamesCount() >= MAX_FORMER_NAME_COUNT;
+  }
+
   public TableNaming getNaming() {
     return TableNames.resolveNaming(directory, head.getNaming());
   }

@@ -9,7 +9,9 @@ import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogSearch;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.service.TableNames;
 import io.tablelog.core.state.StateTransition;
+import io.tablelog.core.state.TableState;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -44,6 +46,43 @@ record DroppedIncarnations(TableEngine engine) {
                                     : last));
   }
 
+  /**
+   * Yields the version of the last drop up to {@code header} that dropped a table named {@code
+   * name} and has not been erased, or 0. An expired drop counts for every name.
+   */
+  CompletableFuture<Long> findUnerasedDrop(TableState head, TableHeader header, String name) {
+    long dropVersion = getDropVersion(header);
+    if (dropVersion <= 0) {
+      return completedFuture(0L);
+    }
+    return findLastHeader(header)
+        .thenComposeAsync(
+            last -> {
+              if (last.isEmpty()) {
+                long erasedSequence =
+                    ErasureQueries.getErasedSequence(head.getHeader().getErasure());
+                return LogSearch.findVersion(engine.getLog(), head.getSequence(), dropVersion)
+                    .thenApply(sequence -> sequence > erasedSequence ? dropVersion : 0);
+              }
+              String droppedName =
+                  TableNames.resolveNaming(engine.getName(), last.get().getNaming()).getName();
+              return (header.hasDefinition()
+                      ? isUndrop(header.getIncarnation(), head.getSequence())
+                      : completedFuture(false))
+                  .thenCompose(
+                      isUndrop ->
+                          !isUndrop && droppedName.equals(name)
+                              ? completedFuture(dropVersion)
+                              : findUnerasedDrop(head, last.get(), name));
+            },
+            engine.getParts().getScheduler());
+  }
+
+  /** A drop is followed only by a create. */
+  private static long getDropVersion(TableHeader header) {
+    return header.hasDefinition() ? header.getIncarnation() - 1 : header.getVersion();
+  }
+
   private CompletableFuture<Boolean> isUndrop(long version, long headSequence) {
     return LogSearch.findVersion(engine.getLog(), headSequence, version)
         .thenCompose(engine.getLog()::readFile)
@@ -58,8 +97,7 @@ record DroppedIncarnations(TableEngine engine) {
    * empty if there is none or its versions have expired.
    */
   CompletableFuture<Optional<TableHeader>> findLastHeader(TableHeader header) {
-    // A drop is followed only by a create.
-    long dropVersion = header.hasDefinition() ? header.getIncarnation() - 1 : header.getVersion();
+    long dropVersion = getDropVersion(header);
     if (dropVersion <= 0) {
       return completedFuture(Optional.empty());
     }

@@ -40,6 +40,14 @@ public final class ErasureQueries {
         erasure.getProgress().getCompactedSequence(), erasure.getProgress().getRedactedSequence());
   }
 
+  /** Yields the version of the last unerased drop of a table that had {@code name}, or 0. */
+  public static CompletableFuture<Long> findUnerasedDrop(TableEngine engine, String name) {
+    return engine
+        .confirmHead()
+        .thenCompose(
+            head -> new DroppedIncarnations(engine).findUnerasedDrop(head, head.getHeader(), name));
+  }
+
   /** Searches the log and the head, under the retention that {@code options} select. */
   public static CompletableFuture<DeletedValues> findDeletedValues(
       TableEngine engine, CleanupOptions options, DeletedValues.Query query) {

@@ -1,13 +1,20 @@
 package io.tablelog.maintenance;
 
+import com.google.common.collect.Sets;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.FormerDrops;
 import io.tablelog.client.TableNotFoundException;
+import io.tablelog.client.TableUnavailableException;
 import io.tablelog.client.TablelogException;
 import io.tablelog.core.catalog.CatalogLog;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.parquet.store.Transfers;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,26 +40,43 @@ final class NamedDirectories {
     if (!settings.runsCleanup()) {
       return List.of(directory);
     }
-    Optional<List<String>> dropped = findDroppedDirectories(catalog, name, directory);
+    Optional<Map<String, OptionalLong>> dropped;
+    try {
+      dropped = findDroppedDirectories(catalog, name, directory);
+    } catch (TableUnavailableException outage) {
+      throw outage;
+    } catch (TablelogException failure) {
+      // Damage in a table that once had the name must not stop the maintenance of this one.
+      LOG.warn("Cannot find the tables that were dropped as {}: {}", name, failure.getMessage());
+      return List.of(directory);
+    }
     if (dropped.isEmpty()) {
       LOG.warn(describeDenial(name));
     }
-    return Stream.concat(Stream.of(directory), dropped.orElse(List.of()).stream()).toList();
+    return Stream.concat(Stream.of(directory), dropped.orElse(Map.of()).keySet().stream()).toList();
   }
 
   /**
    * Returns those of the tables that were dropped as {@code name}, apart from {@code
-   * excludedDirectory}; none for {@code DIRECTORY/}. The result is absent if there may be some, and
-   * storage denies the search.
+   * excludedDirectory}; none for {@code DIRECTORY/}. Each has the version of that drop if another
+   * table has used it since. The result is absent if there may be some, and storage denies the
+   * search.
    */
-  static Optional<List<String>> findDroppedDirectories(
+  static Optional<Map<String, OptionalLong>> findDroppedDirectories(
       Catalog catalog, String name, String excludedDirectory) {
+    Map<String, OptionalLong> dropVersions = new LinkedHashMap<>();
     if (TableNames.parseDirectoryReference(name).isPresent()) {
-      return Optional.of(List.of());
+      return Optional.of(dropVersions);
     }
     try {
-      return Optional.of(
-          Transfers.awaitResult(catalog.getAsync().listDroppedNamesakes(name, excludedDirectory)));
+      Transfers.awaitResult(catalog.getAsync().listDroppedNamesakes(name, excludedDirectory))
+          .forEach(directory -> dropVersions.put(directory, OptionalLong.empty()));
+      UnpinnedSteps.runStep(
+              () ->
+                  FormerDrops.findDropVersions(
+                      catalog, name, Sets.union(dropVersions.keySet(), Set.of(excludedDirectory))))
+          .forEach((directory, version) -> dropVersions.put(directory, OptionalLong.of(version)));
+      return Optional.of(dropVersions);
     } catch (TablelogException failure) {
       if (CatalogLog.isDenial(failure)) {
         return Optional.empty();

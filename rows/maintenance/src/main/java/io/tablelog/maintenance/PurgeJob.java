@@ -10,6 +10,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.CommitOutcomeUnknownException;
 import io.tablelog.client.LeaseClosedException;
+import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableDroppedException;
 import io.tablelog.client.TableNotFoundException;
@@ -37,6 +38,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -356,7 +358,7 @@ final class PurgeJob {
    * own retention. Adds their delays to {@code delays}, and returns whether all are complete.
    */
   private boolean purgePredecessors(List<ErasureDelay> delays) throws InterruptedException {
-    Optional<List<String>> directories =
+    Optional<Map<String, OptionalLong>> directories =
         NamedDirectories.findDroppedDirectories(catalog, name, directory);
     if (directories.isEmpty()) {
       delays.add(
@@ -368,36 +370,47 @@ final class PurgeJob {
       return false;
     }
     boolean isComplete = true;
-    for (String other : directories.get()) {
-      String otherReference = TableNames.referToDirectory(other);
-      PurgeResult result =
-          new PurgeJob(
-                  catalog,
-                  otherReference,
-                  OptionalLong.empty(),
-                  CleanupOptions.DEFAULT,
-                  fileStores,
-                  copier)
-              .runPurge(Predicates.alwaysTrue());
+    for (Map.Entry<String, OptionalLong> other : directories.get().entrySet()) {
+      String otherReference = TableNames.referToDirectory(other.getKey());
+      PurgeResult result;
+      try {
+        result =
+            new PurgeJob(
+                    catalog,
+                    otherReference,
+                    other.getValue(),
+                    CleanupOptions.DEFAULT,
+                    fileStores,
+                    copier)
+                .runPurge(Predicates.alwaysTrue());
+      } catch (PermissionDeniedException denial) {
+        // The directory may have another name now, and with it other rights.
+        isComplete = false;
+        delays.add(describePredecessor(otherReference, "is not erased: " + denial.getMessage()));
+        continue;
+      }
       deletedObjectCount += result.deletedObjectCount();
       if (!result.complete()) {
         isComplete = false;
         Instant time = result.retainedUntil();
         delays.add(
-            new ErasureDelay(
-                ErasureDelay.Cause.DROPPED_TABLE,
-                0,
-                "The table that was dropped as %s in the directory %s %s"
-                    .formatted(
-                        name,
-                        otherReference,
-                        time == null
-                            ? "is not erased; run `tablelog purge %s`".formatted(otherReference)
-                            : "is retained until " + time.truncatedTo(ChronoUnit.SECONDS))));
+            describePredecessor(
+                otherReference,
+                time == null
+                    ? "is not erased; run `tablelog purge %s`".formatted(otherReference)
+                    : "is retained until " + time.truncatedTo(ChronoUnit.SECONDS)));
       }
       delays.addAll(result.delays());
     }
     return isComplete;
+  }
+
+  private ErasureDelay describePredecessor(String otherReference, String status) {
+    return new ErasureDelay(
+        ErasureDelay.Cause.DROPPED_TABLE,
+        0,
+        "The table that was dropped as %s in the directory %s %s"
+            .formatted(name, otherReference, status));
   }
 
   private static ErasureDelay describeMarkerDelay(Instant expiryTime) {

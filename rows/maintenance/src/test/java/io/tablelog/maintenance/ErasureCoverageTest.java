@@ -179,6 +179,50 @@ class ErasureCoverageTest extends WarehouseTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void purgeCoversADroppedTableWhoseSuccessorWasRenamed(boolean isSuccessorDropped)
+      throws Exception {
+    appendFiles(0, 1, 100);
+    String key = getKey(listFiles(0).get(0));
+    reopenCatalog();
+    catalog.dropTable("t");
+    catalog.createTable("t", DEFINITION);
+    catalog.renameTable("t", "former");
+    catalog.createTable("t", DEFINITION);
+    if (isSuccessorDropped) {
+      catalog.dropTable("former");
+    }
+
+    PurgeResult result = purgeTable(NO_RETENTION);
+
+    assertThat(result.complete()).isFalse();
+    assertThat(result.delays())
+        .map(ErasureDelay::cause)
+        .containsExactly(ErasureDelay.Cause.DROPPED_TABLE);
+    elapsedTime = Duration.ofDays(8);
+    assertThat(purgeTable(NO_RETENTION).complete()).isTrue();
+    assertThat(store.headObject(key).join()).isEmpty();
+    assertThat(NamedDirectories.findDroppedDirectories(catalog, "t", catalog.resolveDirectory("t")))
+        .contains(Map.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeIgnoresATableThatLeftTheNameByARename(boolean wasUndropped) throws Exception {
+    appendFiles(0, 1, 100);
+    reopenCatalog();
+    if (wasUndropped) {
+      catalog.dropTable("t");
+      catalog.undropTable("t");
+    }
+    catalog.renameTable("t", "former");
+    catalog.dropTable("former");
+    catalog.createTable("t", DEFINITION);
+
+    assertThat(purgeTable(NO_RETENTION).complete()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void namedWorkerCompactsWithoutAccessToTheCatalog(boolean wasRenamed) throws Exception {
     if (wasRenamed) {
       catalog.renameTable("t", "former");
