@@ -1,5 +1,7 @@
 package io.tablelog.jobs;
 
+import io.tablelog.client.VersionUnavailableException;
+import io.tablelog.client.Table;
 import io.tablelog.client.TableUnavailableException;
 import io.tablelog.client.TablelogException;
 import io.tablelog.storage.StorageException;
@@ -17,6 +19,31 @@ public final class StorageFailures {
       throw failure.isRetryable()
           ? new TableUnavailableException(message, failure)
           : new TablelogException(message, failure);
+    }
+  }
+
+  /**
+   * Like {@link #callTranslated}, for an operation that reads the files of {@code version} without
+   * a pin.
+   *
+   * @throws VersionUnavailableException if the operation fails and {@code version} has expired
+   */
+  public static <T> T readVersion(Table table, long version, Supplier<T> operation) {
+    try {
+      return callTranslated(operation);
+    } catch (TableUnavailableException outage) {
+      throw outage;
+    } catch (TablelogException failure) {
+      checkRetention(table, version);
+      throw failure;
+    }
+  }
+
+  /** Throws {@link VersionUnavailableException} if cleanup may have deleted the version's files. */
+  private static void checkRetention(Table table, long version) {
+    if (version < table.getSnapshot().getOldestRetainedVersion()) {
+      // A version from before an undrop may still be retained.
+      var unused = table.getSnapshotAt(version);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.tablelog.sequencer;
 
+import io.tablelog.jobs.StorageFailures;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.client.Snapshot;
@@ -78,13 +79,13 @@ public final class KeyLookup {
   public static List<Map<String, @Nullable Object>> findRows(
       Table table, Snapshot snapshot, FileStores fileStores, Map<String, ?> key) {
     Schema schema = snapshot.getDefinition().getSchema();
-    return findRows(
+    return StorageFailures.readVersion(table, snapshot.getVersion(), () -> findRows(
         table,
         snapshot,
         fileStores,
         key.keySet().stream().map(schema::getField).toList(),
         List.of(new ArrayList<>(key.values())),
-        schema.getFields());
+        schema.getFields()));
   }
 
   /** Returns {@code columns} of the rows whose {@code keyFields} equal one of {@code keys}. */

@@ -110,8 +110,7 @@ public final class KeyedTable {
    */
   public List<Map<String, @Nullable Object>> lookUpRows(Map<String, ?> key) {
     try (FileStores fileStores = new FileStores(environment)) {
-      return StorageFailures.callTranslated(
-          () -> KeyLookup.findRows(table, table.getSnapshot(), fileStores, key));
+      return KeyLookup.findRows(table, table.getSnapshot(), fileStores, key);
     }
   }
 

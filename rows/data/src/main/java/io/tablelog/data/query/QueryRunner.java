@@ -1,5 +1,6 @@
 package io.tablelog.data.query;
 
+import io.tablelog.jobs.StorageFailures;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Suppliers;
@@ -63,7 +64,7 @@ public final class QueryRunner {
       // With late materialization, DuckDB 2.0.0 fails on ORDER BY with LIMIT over file_index.
       session.executeSql("SET late_materialization_max_rows = 0");
       return new QueryRunner(session, catalog, sql, snapshotSelector)
-          .runStatement(/* copiesLiveRows= */ false);
+          .readSources(/* firstIndex= */ 0);
     } catch (RuntimeException e) {
       session.close();
       throw e;
@@ -118,6 +119,16 @@ public final class QueryRunner {
       }
       throw e;
     }
+  }
+
+  /** Runs the statement, and explains a failure by the expiry of a source from that index on. */
+  private QueryResult readSources(int firstIndex) {
+    if (firstIndex == sources.size()) {
+      return runStatement(/* copiesLiveRows= */ false);
+    }
+    Source source = sources.get(firstIndex);
+    return StorageFailures.readVersion(
+        source.table(), source.snapshot().getVersion(), () -> readSources(firstIndex + 1));
   }
 
   private QueryResult runStatement(boolean copiesLiveRows) {

@@ -1,5 +1,6 @@
 package io.tablelog.jobs.revert;
 
+import io.tablelog.storage.ObjectNotFoundException;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -137,6 +138,10 @@ public final class RevertJob extends TableJob {
       writeRemovedRows(transaction, reader, splits.stream().filter(ChangeSplit::isBefore).toList());
       Committed commit = runRounds(transaction, reader, addedRows, batch);
       return JobResult.createResult(commit, List.of(), List.of(), 1);
+    } catch (ObjectNotFoundException missing) {
+      // This throws if the version expired before the pin, or after the lease had closed.
+      var unusedSplits = planSplits();
+      throw missing;
     }
   }
 

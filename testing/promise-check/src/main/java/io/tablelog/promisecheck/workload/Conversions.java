@@ -154,7 +154,7 @@ public final class Conversions {
       return Outcome.UNKNOWN;
     } else if (failure instanceof VersionUnavailableException) {
       return Outcome.VERSION_UNAVAILABLE;
-    } else if (failure instanceof ObjectNotFoundException) {
+    } else if (failure.getCause() instanceof ObjectNotFoundException) {
       return Outcome.FILE_MISSING;
     } else if (failure instanceof TableUnavailableException
         || (failure instanceof StorageException storageFailure && storageFailure.isRetryable())) {
