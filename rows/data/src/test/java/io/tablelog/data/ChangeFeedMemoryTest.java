@@ -13,7 +13,6 @@ import io.tablelog.jobs.feed.ChangeSplit;
 import io.tablelog.jobs.feed.ChangeSplitReader;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.FileStores;
-import io.tablelog.testing.KnownBugs;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +27,7 @@ final class ChangeFeedMemoryTest extends WarehouseTest {
   private static final long MAX_BYTES_PER_ROW = 8;
 
   @Test
-  void opensTheSplitOfARewrittenFileWithoutAnIndexEntryForEachRow() throws Exception {
+  void opensTheSplitOfARewrittenFileWithoutAnIndexEntryForEachRow() {
     Table table = createTable("id int, n int");
     table.alterTable(SchemaChange.setProperty("deletion-vectors", "false"));
     var rows = Iterables.transform(ContiguousSet.closedOpen(0, ROW_COUNT), id -> List.of(id, 0));
@@ -39,9 +38,7 @@ final class ChangeFeedMemoryTest extends WarehouseTest {
 
     long allocatedBytes = measureAllocation(table, split);
 
-    KnownBugs.expectFailure(
-        "overload-change-feed-exhausts-heap",
-        () -> assertThat(allocatedBytes).isLessThan(ROW_COUNT * MAX_BYTES_PER_ROW));
+    assertThat(allocatedBytes).isLessThan(ROW_COUNT * MAX_BYTES_PER_ROW);
   }
 
   /** Returns the number of bytes that this thread allocates to open {@code split}. */

@@ -9,32 +9,42 @@ import io.tablelog.parquet.format.RowLineage;
 import io.tablelog.parquet.read.TableReader;
 import java.util.List;
 
-/** A hash table, with open addressing, from a row id to the version of the row's last update. */
+/**
+ * A map from a row id to the version of the row's last update. It is a hash table, with open
+ * addressing, whose entry holds all ids of a page of 64 that have the version of the page's first
+ * known row. Any other row has an entry of its own, whose key is negative.
+ */
 final class RowVersions {
   /** The result of {@link #findVersion} for an unknown row id. */
   static final long ABSENT = -1;
 
-  private static final long FREE_SLOT = 0;
   private static final long MAX_ROW_COUNT = 1 << 30;
+  private static final int PAGE_BIT_COUNT = 6;
+  private static final int INITIAL_SLOT_COUNT = 1024;
 
   /** Up to this many counterparts are indexed in full, which saves a pass over the split's rows. */
   private static final long MAX_UNFILTERED_ROW_COUNT = 1 << 18;
 
-  private final long[] rowIds;
-  private final long[] versions;
+  private final long maxRowCount;
+  private long[] keys = new long[INITIAL_SLOT_COUNT];
+
+  /** One bit for each row of the entry, or 0 in a free slot. */
+  private long[] rowMasks = new long[INITIAL_SLOT_COUNT];
+
+  private long[] versions = new long[INITIAL_SLOT_COUNT];
+  private int entryCount;
 
   private interface LineageConsumer {
     void acceptRow(long rowId, long version);
   }
 
-  private RowVersions(long rowCount) {
+  RowVersions(long maxRowCount) {
     checkArgument(
-        rowCount <= MAX_ROW_COUNT,
+        maxRowCount <= MAX_ROW_COUNT,
         "Cannot match rowCount=%s rows in one task; the limit is %s",
-        rowCount,
+        maxRowCount,
         MAX_ROW_COUNT);
-    rowIds = new long[(int) (rowCount + rowCount / 2 + 1)];
-    versions = new long[rowIds.length];
+    this.maxRowCount = maxRowCount;
   }
 
   /** Indexes at least those counterparts of {@code split} that share an id with one of its rows. */
@@ -42,15 +52,16 @@ final class RowVersions {
     long splitRowCount = FileRows.sumRowCounts(split.files());
     long counterpartCount = FileRows.sumRowCounts(split.counterparts());
     boolean indexesAll = counterpartCount <= Math.max(2 * splitRowCount, MAX_UNFILTERED_ROW_COUNT);
-    RowVersions index = new RowVersions(indexesAll ? counterpartCount : splitRowCount);
+    RowVersions splitRows = new RowVersions(splitRowCount);
     if (!indexesAll) {
-      readLineage(reader, split.files(), (rowId, version) -> index.putVersion(rowId, ABSENT));
+      readLineage(reader, split.files(), (rowId, version) -> splitRows.putVersion(rowId, 0));
     }
+    RowVersions index = new RowVersions(indexesAll ? counterpartCount : splitRowCount);
     readLineage(
         reader,
         split.counterparts(),
         (rowId, version) -> {
-          if (indexesAll || index.versions[index.findSlot(rowId)] != FREE_SLOT) {
+          if (indexesAll || splitRows.findVersion(rowId) != ABSENT) {
             index.putVersion(rowId, version);
           }
         });
@@ -58,21 +69,56 @@ final class RowVersions {
   }
 
   long findVersion(long rowId) {
-    long version = versions[findSlot(rowId)];
-    return version == FREE_SLOT ? ABSENT : version;
+    int slot = findSlot(rowId >>> PAGE_BIT_COUNT);
+    if ((rowMasks[slot] & getRowBit(rowId)) == 0) {
+      slot = findSlot(~rowId);
+    }
+    return rowMasks[slot] == 0 ? ABSENT : versions[slot];
   }
 
-  private void putVersion(long rowId, long version) {
-    int slot = findSlot(rowId);
-    checkState(versions[slot] <= FREE_SLOT, "Two live rows have rowId=%s", rowId);
-    rowIds[slot] = rowId;
+  void putVersion(long rowId, long version) {
+    checkState(findVersion(rowId) == ABSENT, "Two live rows have rowId=%s", rowId);
+    if (entryCount >= keys.length / 3 * 2) {
+      growTable();
+    }
+    long key = rowId >>> PAGE_BIT_COUNT;
+    int slot = findSlot(key);
+    if (rowMasks[slot] != 0 && versions[slot] != version) {
+      key = ~rowId;
+      slot = findSlot(key);
+    }
+    entryCount += rowMasks[slot] == 0 ? 1 : 0;
+    keys[slot] = key;
+    rowMasks[slot] |= getRowBit(rowId);
     versions[slot] = version;
   }
 
-  private int findSlot(long rowId) {
-    int slot = (int) ((((rowId * 0x9E3779B97F4A7C15L) >>> 32) * rowIds.length) >>> 32);
-    while (versions[slot] != FREE_SLOT && rowIds[slot] != rowId) {
-      slot = slot + 1 == rowIds.length ? 0 : slot + 1;
+  private static long getRowBit(long rowId) {
+    return 1L << (rowId % Long.SIZE);
+  }
+
+  private void growTable() {
+    long[] oldKeys = keys;
+    long[] oldRowMasks = rowMasks;
+    long[] oldVersions = versions;
+    int slotCount = (int) Math.min(2L * keys.length, maxRowCount + maxRowCount / 2 + 3);
+    keys = new long[slotCount];
+    rowMasks = new long[slotCount];
+    versions = new long[slotCount];
+    for (int oldSlot = 0; oldSlot < oldKeys.length; oldSlot++) {
+      if (oldRowMasks[oldSlot] != 0) {
+        int slot = findSlot(oldKeys[oldSlot]);
+        keys[slot] = oldKeys[oldSlot];
+        rowMasks[slot] = oldRowMasks[oldSlot];
+        versions[slot] = oldVersions[oldSlot];
+      }
+    }
+  }
+
+  private int findSlot(long key) {
+    int slot = (int) ((((key * 0x9E3779B97F4A7C15L) >>> 32) * keys.length) >>> 32);
+    while (rowMasks[slot] != 0 && keys[slot] != key) {
+      slot = slot + 1 == keys.length ? 0 : slot + 1;
     }
     return slot;
   }
