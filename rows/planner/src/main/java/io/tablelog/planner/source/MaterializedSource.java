@@ -78,9 +78,7 @@ public record MaterializedSource(int rowCount, Predicate keyPredicate, SourceRow
       return new MaterializedSource(
           rowCount, keyPredicate, new BroadcastRows(rows, partitioner, execution));
     }
-    if (inlineRows.getRowCount() > 0) {
-      runs.addRun(storage.writeRun(inlineRows), 0);
-    }
+    storage.writeRuns(inlineRows).forEach(run -> runs.addRun(run, 0));
     Buckets buckets = Buckets.createBuckets(runs, byteCount, storage, execution);
     return new MaterializedSource(
         rowCount, keyPredicate, new StoredRows(buckets, rowCount, storage, partitioner, execution));

@@ -117,6 +117,18 @@ public final class RowBlock implements Serializable {
     }
   }
 
+  /** Returns the records from {@code start} up to {@code end}, without a copy if that is all. */
+  RowBlock selectRows(int start, int end) {
+    if (end - start == rowCount) {
+      return this;
+    }
+    RowBlock selected = new RowBlock(offsets[end] - offsets[start]);
+    for (int ordinal = start; ordinal < end; ordinal++) {
+      selected.copyRow(this, ordinal, getSortKey(ordinal), getSourceIndex(ordinal));
+    }
+    return selected;
+  }
+
   /** Adds those of the {@code encoded} records whose sort keys {@code filter} accepts. */
   void addEncodedRows(byte[] encoded, IntPredicate filter) {
     for (int start = 0; start < encoded.length; ) {

@@ -24,7 +24,7 @@ final class RunWriter {
   /** Returns the block for the next record, after storing the previous block if it is full. */
   RowBlock prepareBlock() {
     if (block.getByteCount() > maxByteCount) {
-      runs.add(storage.writeRun(block));
+      runs.addAll(storage.writeRuns(block));
       block = new RowBlock();
       maxByteCount = storage.runByteCount();
     }
@@ -32,9 +32,6 @@ final class RunWriter {
   }
 
   ImmutableList<SortedRun> finishRuns() {
-    if (block.getRowCount() > 0) {
-      runs.add(storage.writeRun(block));
-    }
-    return runs.build();
+    return runs.addAll(storage.writeRuns(block)).build();
   }
 }
