@@ -8,4 +8,4 @@ Model-made directed tests of 9b1592aa found it.
 
 **Fix.** They are still skipped, and a warning gives their number for each file. In a file of one column, it counts the empty lines.
 
-**Test.** `InputRowsTest.reportsSkippedRowsOfEmptyFields`.
+**Test.** See [the later fix](bug-rows-all-null-csv-row-skipped.md), which replaced the warning.

@@ -98,7 +98,7 @@ class UpsertCommandTest {
   void refusesInvalidInputWithoutCommitting() throws Exception {
     Map.of(
             writeFile("key.csv", "op,id,tag\nu,1,a\nu,,a\n"),
-                "key.csv: row 2: Every change needs a value",
+                "key.csv: line 3, row 2, column 'id': the value is null",
             writeFile("null.csv", "op,id,tag\nu,1,\n"), "Column 'tag' cannot be null",
             writeFile("insert.csv", "op,id\nu,1\n"), "required column 'tag' is missing",
             writeFile("code.csv", "op,id,tag\nremove,1,a\n"), "the operation 'remove'",

@@ -81,6 +81,13 @@ abstract class FileJobCommand extends JobCommand {
       description = "Read 25.000 in CSV as 25, also where it could mean 25000.")
   private boolean decimalPoint;
 
+  @Option(
+      names = "--empty-rows",
+      order = 69,
+      paramLabel = "skip|store",
+      description = "Whether a CSV row of only empty fields is no data, or a row of nulls.")
+  private String emptyRows = "";
+
   /**
    * Returns whether a column that only some JSON lines have may be set to null in existing rows.
    */
@@ -102,6 +109,7 @@ abstract class FileJobCommand extends JobCommand {
             decimalComma,
             decimalPoint,
             isOmittedAsNull(),
-            quoting));
+            quoting,
+            emptyRows));
   }
 }

@@ -363,7 +363,7 @@ class InputFileTest extends WarehouseTest {
 
   @Test
   void keepsOrderAndReportsFirstInvalidRowOfLargeText() throws IOException {
-    Table table = createTable("id int");
+    Table table = createTable("id int not null");
     String text =
         IntStream.range(0, 100_000).mapToObj("%d\n"::formatted).collect(joining("", "id\n\n", ""));
     assertThatThrownBy(() -> appendFile(table, writeFile("a.csv", text + "x\n".repeat(100_000))))

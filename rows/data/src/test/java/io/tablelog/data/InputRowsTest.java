@@ -1,6 +1,5 @@
 package io.tablelog.data;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,9 +17,7 @@ import io.tablelog.data.input.InputOptions;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.data.query.QueryResult;
 import io.tablelog.jobs.Job;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.PrintStream;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -325,21 +322,41 @@ class InputRowsTest extends WarehouseTest {
   }
 
   @Test
-  void reportsSkippedRowsOfEmptyFields() throws IOException {
+  void refusesARowOfEmptyFieldsUntilItsMeaningIsDeclared() throws IOException {
     Table table = createTable("id int, tag string");
-    PrintStream original = System.err;
-    ByteArrayOutputStream log = new ByteArrayOutputStream();
-    System.setErr(new PrintStream(log, true, UTF_8));
-    try {
-      appendFile(table, writeFile("a.csv", "id,tag\n1,a\n,\n\n,\n"));
-      appendFile(table, writeFile("b.csv", "id\r\n2\r\n\r\n3\r\n"));
-      appendFile(table, writeFile("c.csv", "id,tag\n4,\n\n"));
-    } finally {
-      System.setErr(original);
+    for (Path path :
+        List.of(
+            writeFile("a.csv", "id,tag\n1,a\n,\n\n,\n"),
+            writeFile("b.csv", "id\r\n2\r\n\r\n3\r\n"))) {
+      assertThatThrownBy(() -> appendFile(table, path))
+          .hasMessageContainingAll(path.toString(), "line 3", "--empty-rows");
+      for (String emptyRows : List.of("skip", "store")) {
+        InputOptions options = InputOptions.DEFAULT.withEmptyRows(emptyRows);
+        engine.appendRows(table, RowSource.ofFiles(List.of(path), options)).commitWithoutBatchId();
+      }
     }
-    assertThat(log.toString(UTF_8))
-        .contains("a.csv: skipped 2 ", "b.csv: skipped 1 ")
-        .doesNotContain("c.csv");
-    assertThat(readTable()).hasSize(4);
+    appendFile(table, writeFile("c.csv", "id,tag\n4,\n\n"));
+
+    assertThat(readTable())
+        .containsExactly(
+            "1|a",
+            "1|a",
+            "2|NULL",
+            "2|NULL",
+            "3|NULL",
+            "3|NULL",
+            "4|NULL",
+            "NULL|NULL",
+            "NULL|NULL",
+            "NULL|NULL");
+  }
+
+  @Test
+  void skipsARowOfEmptyFieldsThatTheTableCannotHold() throws IOException {
+    Table table = createTable("id int not null, tag string");
+
+    appendFile(table, writeFile("a.csv", "id,tag\n1,a\n,\n"));
+
+    assertThat(readTable()).containsExactly("1|a");
   }
 }

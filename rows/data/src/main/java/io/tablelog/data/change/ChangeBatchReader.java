@@ -62,7 +62,8 @@ public final class ChangeBatchReader {
     WriteLimits.checkFieldCount(definition.getSchema());
     List<Field> fields = new ArrayList<>();
     for (Field field : definition.getSchema().getFields()) {
-      fields.add(new Field(field.id(), field.name(), field.type(), true));
+      boolean isKey = definition.getKeyFields().contains(field);
+      fields.add(new Field(field.id(), field.name(), field.type(), /* nullable= */ !isKey));
     }
     columnCount = fields.size();
     if (operationColumn != null && Field.findByName(fields, operationColumn).isEmpty()) {

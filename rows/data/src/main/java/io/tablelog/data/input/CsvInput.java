@@ -24,7 +24,7 @@ record CsvInput(Path path, Schema schema, InputOptions options) implements Input
   private static final Logger LOG = LoggerFactory.getLogger(CsvInput.class);
 
   static CsvInput openAsStrings(Path path) {
-    InputOptions options = InputOptions.DEFAULT;
+    InputOptions options = InputOptions.DEFAULT.withEmptyRows("skip");
     CsvHeader header =
         TextFiles.readText(
             path,
@@ -69,6 +69,7 @@ record CsvInput(Path path, Schema schema, InputOptions options) implements Input
             (type, field) -> fields.parseText(type, (String) field),
             new JsonValues(options));
     QuoteAmbiguity quotes = new QuoteAmbiguity(header, this);
+    boolean mayHoldNullRow = schema.getFields().stream().allMatch(Field::nullable);
     AtomicLong skippedRowCount = new AtomicLong();
     Iterator<CsvRecord> records =
         Iterators.filter(
@@ -79,10 +80,18 @@ record CsvInput(Path path, Schema schema, InputOptions options) implements Input
                 return true;
               }
               // An empty line has no fields, and is a null in a file of one column.
-              if (Math.max(1, record.fields().size()) == header.names().size()) {
+              if (Math.max(1, record.fields().size()) != header.names().size()) {
+                return false;
+              }
+              if (options.emptyRows().isEmpty()) {
+                // A database's row of nulls and a spreadsheet's empty row have the same text.
+                checkArgument(
+                    !mayHoldNullRow,
+                    "line %s has only empty fields. If such lines are rows of nulls, set --empty-rows store. If they are no data, set --empty-rows skip",
+                    record.lineNumber());
                 skippedRowCount.incrementAndGet();
               }
-              return false;
+              return options.emptyRows().equals("store");
             });
     new RecordPipeline<CsvRecord, @Nullable Object[]>(
             records,
@@ -95,10 +104,7 @@ record CsvInput(Path path, Schema schema, InputOptions options) implements Input
         .transferRows(threadCount, row -> sink.accept(row, indexes));
     quotes.checkRecords();
     if (skippedRowCount.get() > 0) {
-      LOG.warn(
-          "{}: skipped {} row(s) of only empty fields; use JSON Lines or Parquet to store rows of only nulls",
-          path,
-          skippedRowCount);
+      LOG.warn("{}: skipped {} row(s) of only empty fields", path, skippedRowCount);
     }
     return present.withMembers(converter.getMemberUsage());
   }
@@ -144,6 +150,10 @@ record CsvInput(Path path, Schema schema, InputOptions options) implements Input
   /** Returns the fields in the table's order. {@code indexes} has an entry for each named field. */
   private @Nullable Object[] arrangeFields(CsvRecord record, CsvHeader header, int[] indexes) {
     List<String> names = header.names();
+    @Nullable Object[] row = new Object[schema.getFields().size()];
+    if (record.fields().isEmpty()) {
+      return row;
+    }
     checkArgument(
         record.fields().size() == names.size(),
         "the record has %s fields, but the header has %s",
@@ -152,7 +162,6 @@ record CsvInput(Path path, Schema schema, InputOptions options) implements Input
     checkArgument(
         !header.isRepeatedBy(record),
         "the record repeats the header; pass concatenated files separately. In a file of one column, quote either the name or an equal value");
-    @Nullable Object[] row = new Object[schema.getFields().size()];
     int namedCount = 0;
     for (int position = 0; position < names.size(); position++) {
       String field = record.fields().get(position);

@@ -22,6 +22,8 @@ import java.util.List;
  * @param omittedAsNull whether a merge sets a column to null where a JSON line omits it
  * @param quoting "rfc4180" if quotes enclose CSV fields, or "none" if they are part of the values;
  *     by default the former, except that an ambiguous tab- or bar-separated file is refused
+ * @param emptyRows "skip" if a CSV row of only empty fields is no data, or "store" if it is a row
+ *     of nulls; by default it is refused, unless the table cannot hold such a row
  */
 public record InputOptions(
     String format,
@@ -34,7 +36,8 @@ public record InputOptions(
     boolean decimalComma,
     boolean decimalPoint,
     boolean omittedAsNull,
-    String quoting) {
+    String quoting,
+    String emptyRows) {
   public static final InputOptions DEFAULT = new InputOptions("", "", "", "", "", "", 0, false);
 
   public InputOptions {
@@ -52,6 +55,10 @@ public record InputOptions(
         quoting.matches("|rfc4180|none"),
         "Unknown quoting '%s'; expected rfc4180 or none",
         quoting);
+    checkArgument(
+        emptyRows.matches("|skip|store"),
+        "Unknown emptyRows='%s'; expected skip or store",
+        emptyRows);
     checkArgument(skippedLineCount >= 0, "skippedLineCount=%s is negative", skippedLineCount);
     checkArgument(!(decimalComma && decimalPoint), "--decimal-comma excludes --decimal-point");
     delimiter = delimiter.replace("\\t", "\t");
@@ -106,6 +113,50 @@ public record InputOptions(
         "");
   }
 
+  /** Creates options with the default {@code emptyRows}. */
+  public InputOptions(
+      String format,
+      String encoding,
+      String delimiter,
+      String nullText,
+      String dateFormat,
+      String timestampFormat,
+      int skippedLineCount,
+      boolean decimalComma,
+      boolean decimalPoint,
+      boolean omittedAsNull,
+      String quoting) {
+    this(
+        format,
+        encoding,
+        delimiter,
+        nullText,
+        dateFormat,
+        timestampFormat,
+        skippedLineCount,
+        decimalComma,
+        decimalPoint,
+        omittedAsNull,
+        quoting,
+        "");
+  }
+
+  public InputOptions withEmptyRows(String newEmptyRows) {
+    return new InputOptions(
+        format,
+        encoding,
+        delimiter,
+        nullText,
+        dateFormat,
+        timestampFormat,
+        skippedLineCount,
+        decimalComma,
+        decimalPoint,
+        omittedAsNull,
+        quoting,
+        newEmptyRows);
+  }
+
   public InputOptions withQuoting(String newQuoting) {
     return new InputOptions(
         format,
@@ -118,7 +169,8 @@ public record InputOptions(
         decimalComma,
         decimalPoint,
         omittedAsNull,
-        newQuoting);
+        newQuoting,
+        emptyRows);
   }
 
   public InputOptions withDecimalPoint(boolean enabled) {
@@ -133,7 +185,8 @@ public record InputOptions(
         decimalComma,
         enabled,
         omittedAsNull,
-        quoting);
+        quoting,
+        emptyRows);
   }
 
   public InputOptions withOmittedAsNull(boolean enabled) {
@@ -148,7 +201,8 @@ public record InputOptions(
         decimalComma,
         decimalPoint,
         enabled,
-        quoting);
+        quoting,
+        emptyRows);
   }
 
   /** Refuses an option that has no effect on any of {@code inputs}. */
@@ -158,6 +212,7 @@ public record InputOptions(
     if (!hasCsv) {
       checkUnset(delimiter.isEmpty(), "--delimiter", "CSV");
       checkUnset(quoting.isEmpty(), "--quoting", "CSV");
+      checkUnset(emptyRows.isEmpty(), "--empty-rows", "CSV");
       checkUnset(nullText.isEmpty(), "--null-text", "CSV");
       checkUnset(skippedLineCount == 0, "--skip-lines", "CSV");
       checkUnset(!decimalComma, "--decimal-comma", "CSV");
