@@ -89,6 +89,11 @@ record StandardFunctions(TypeRules types) {
                   name, checkArguments(TypeRules.unifyFloatOperands(arguments), List.of(NUMBER))),
               "NOT isfinite(v)",
               "a finite result of " + name);
+      case "exp" ->
+          TypeRules.restrictValue(
+              bindCall(name, checkArguments(arguments, List.of(NUMBER))),
+              "isinf(v)",
+              "a finite result of " + name);
       case "/" ->
           compileDivision(
               checkArguments(
@@ -176,7 +181,7 @@ record StandardFunctions(TypeRules types) {
       case "md5", "sha256", "hex", "octet_length" -> List.of(BYTES);
       case "length", "len" -> List.of(List.of(Kind.STRING, Kind.LIST));
       case "//", "make_date" -> List.of(INTEGER);
-      case "exp", "isnan", "isfinite" -> List.of(NUMBER);
+      case "isnan", "isfinite" -> List.of(NUMBER);
       case "sum", "avg" -> List.of(NUMBER);
       case "year", "quarter", "month", "day", "hour", "minute", "epoch" -> List.of(DATETIME);
       case "epoch_ms", "epoch_us", "epoch_ns" -> List.of(List.of(Kind.DATETIME, Kind.INTEGER));
