@@ -157,7 +157,8 @@ public final class TableServer implements AutoCloseable {
     closeSteps.push(standby::close);
     closeSteps.push(ActivityPublisher.startPublishing(pool, scheduler, address, metrics)::close);
     http.addDefaultEndpoint(
-        "", new StatusEndpoint(pool, metrics, address, getMembers(), peers, startCleanup()));
+        "",
+        new StatusEndpoint(pool, metrics, readiness, address, getMembers(), peers, startCleanup()));
     http.addEndpoint(WritersEndpoint.PATH, new WritersEndpoint(gate, store, scheduler));
     startIcebergCatalog(peers, gate);
     WorkerProcess children =

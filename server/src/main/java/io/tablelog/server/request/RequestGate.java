@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.tablelog.core.admission.AdmissionControl;
 import io.tablelog.core.engine.TableAccess;
 import io.tablelog.core.engine.TableAccess.Authorization;
+import io.tablelog.core.format.Entry;
 import io.tablelog.core.message.ChangesRequest;
 import io.tablelog.core.message.ChangesResponse;
 import io.tablelog.core.message.CommitRequest;
@@ -227,15 +228,35 @@ public final class RequestGate {
       long startNanos = scheduler.getNanoTime();
       CompletableFuture<R> result = service.sendRequest(request, context);
       return request instanceof TableRequest.Commit commit
-          ? result.thenApply(
-              response -> {
-                metrics.recordCommit(
-                    commit.message(),
-                    (CommitResponse) response,
-                    scheduler.getNanoTime() - startNanos);
-                return response;
-              })
+          ? result
+              .thenApply(
+                  response -> {
+                    metrics.recordCommit(
+                        commit.message(),
+                        (CommitResponse) response,
+                        scheduler.getNanoTime() - startNanos);
+                    return response;
+                  })
+              .whenComplete((response, failure) -> recordStorageFailure(commit.message(), failure))
           : result;
+    }
+
+    /** The status page's probe does not detect a failure that concerns only one table's keys. */
+    private void recordStorageFailure(CommitRequest request, @Nullable Throwable failure) {
+      if (failure != null
+          && request.getRecord().hasEntry()
+          && Futures.unwrapFailure(failure) instanceof ServiceException known
+          && (known.isStorageRefusal() || known.getCode() == Code.STORAGE_UNAVAILABLE)) {
+        Entry entry = request.getRecord().getEntry();
+        metrics
+            .getRefusals()
+            .recordRefusal(
+                request.getTable(),
+                entry.getPrincipal(),
+                entry.getBatch().getWriterId(),
+                "storage_failure",
+                String.valueOf(known.getMessage()));
+      }
     }
   }
 

@@ -13,6 +13,7 @@ import io.tablelog.core.routing.ServerConnection;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.Caller;
 import io.tablelog.core.service.Right;
+import io.tablelog.core.service.TableNames;
 import io.tablelog.core.state.LeasePins;
 import io.tablelog.core.state.TableState;
 import io.tablelog.server.http.HttpEndpoint;
@@ -60,6 +61,7 @@ public final class StatusEndpoint implements HttpEndpoint {
   /**
    * One loaded table.
    *
+   * @param name the table's directory
    * @param confirmed whether the figures include every commit from before the request
    * @param committer the server that wrote the last log object, or empty for a direct writer
    * @param checkpointLag the log objects after the newest checkpoint
@@ -69,6 +71,7 @@ public final class StatusEndpoint implements HttpEndpoint {
    */
   public record TableStatus(
       String name,
+      String tableName,
       boolean confirmed,
       long version,
       long fileCount,
@@ -93,6 +96,7 @@ public final class StatusEndpoint implements HttpEndpoint {
 
   private final EnginePool pool;
   private final ServerMetrics metrics;
+  private final Readiness readiness;
   private final String address;
   private final Collection<String> members;
   private final Map<String, ? extends ServerConnection> peers;
@@ -102,12 +106,14 @@ public final class StatusEndpoint implements HttpEndpoint {
   public StatusEndpoint(
       EnginePool pool,
       ServerMetrics metrics,
+      Readiness readiness,
       String address,
       Collection<String> members,
       Map<String, ? extends ServerConnection> peers,
       Supplier<Map<String, Double>> cleanupLagSeconds) {
     this.pool = pool;
     this.metrics = metrics;
+    this.readiness = readiness;
     this.address = address;
     this.members = members;
     this.peers = peers;
@@ -220,7 +226,9 @@ public final class StatusEndpoint implements HttpEndpoint {
   private CompletableFuture<MemberStatus> pingMember(String member) {
     ServerConnection peer = peers.get(member);
     return peer == null
-        ? completedFuture(new MemberStatus(member, member.equals(address) ? Boolean.TRUE : null))
+        ? completedFuture(
+            new MemberStatus(
+                member, member.equals(address) ? readiness.findProblem().isEmpty() : null))
         : succeedsInTime(peer.pingServer(CONFIRMATION_TIMEOUT))
             .thenApply(isReady -> new MemberStatus(member, isReady));
   }
@@ -274,6 +282,7 @@ public final class StatusEndpoint implements HttpEndpoint {
     TableHeader header = state.getHeader();
     return new TableStatus(
         name,
+        TableNames.resolveNaming(name, header.getNaming()).getName(),
         isConfirmed,
         state.getVersion(),
         header.getFileCount(),

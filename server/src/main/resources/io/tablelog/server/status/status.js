@@ -9,6 +9,7 @@ const MAX_SAMPLE_COUNT = 150;
 // For each table, its recent versions, rates and latencies.
 const samplesByTable = new Map();
 const readyMembers = new Map();
+const namesByDirectory = new Map();
 const tableSelector = document.getElementById("selected-table");
 
 const formatTime = (timestampMs) => new Date(timestampMs).toISOString().slice(0, 19).replace("T", " ");
@@ -16,7 +17,12 @@ const createTextColumn = (title, getText) => ({ title, getText, className: "" })
 const createTimeColumn = (title, getTimestampMs) => ({ title, getText: (row) => formatTime(getTimestampMs(row)), className: "time" });
 // Ids have no digit separators, so that they can be pasted into a command.
 const createIdColumn = (title, getId) => ({ title, getText: (row) => String(getId(row) ?? "–"), className: "number" });
-const describeMember = (address) => (readyMembers.get(address) === false ? `${address} (not ready)` : address);
+const describeMember = (address) => address + ({ false: " (not ready)", null: " (not checked)" }[readyMembers.get(address)] ?? "");
+// Requests, metrics and refusals identify a table by its directory, which a rename does not change.
+const describeTable = (directory) => {
+  const name = namesByDirectory.get(directory);
+  return name === directory ? name : name === undefined ? `${directory}/` : `${name} (${directory}/)`;
+};
 const createNumberColumn = (title, getNumber, maximumFractionDigits = 0) => ({
   title,
   getText: (row) => getNumber(row)?.toLocaleString("en-US", { maximumFractionDigits }) ?? "–",
@@ -24,7 +30,7 @@ const createNumberColumn = (title, getNumber, maximumFractionDigits = 0) => ({
 });
 
 const TABLE_COLUMNS = [
-  createTextColumn("Table", (table) => (table.confirmed ? table.name : `${table.name} (unconfirmed)`)),
+  createTextColumn("Table", (table) => describeTable(table.name) + (table.confirmed ? "" : " (unconfirmed)")),
   createTextColumn("Last committer", (table) => describeMember(table.committer) || "direct writer"),
   createIdColumn("Version", (table) => table.version),
   createIdColumn("Oldest retained", (table) => table.oldest_retained_version),
@@ -40,14 +46,14 @@ const TABLE_COLUMNS = [
 
 const WRITER_COLUMNS = [
   createTextColumn("Writer", (writer) => writer.writer_id),
-  createIdColumn("Last batch", (writer) => writer.batch),
+  createIdColumn("Highest batch", (writer) => writer.batch),
   createIdColumn("Version", (writer) => writer.version),
   createNumberColumn("Age (s)", (writer) => writer.age_ms / 1000),
 ];
 
 const REFUSAL_COLUMNS = [
   createTimeColumn("Time (UTC)", (refusal) => refusal.timestamp_ms),
-  createTextColumn("Table", (refusal) => refusal.table),
+  createTextColumn("Table", (refusal) => describeTable(refusal.table)),
   createTextColumn("Writer", (refusal) => refusal.writer_id),
   createTextColumn("Principal", (refusal) => refusal.principal),
   createNumberColumn("Count", (refusal) => refusal.count),
@@ -56,7 +62,7 @@ const REFUSAL_COLUMNS = [
 ];
 
 const LEASE_COLUMNS = [
-  createTextColumn("Table", (lease) => lease.table),
+  createTextColumn("Table", (lease) => describeTable(lease.table)),
   createIdColumn("Lease", (lease) => lease.id),
   createTextColumn("Owner", (lease) => lease.owner),
   createTextColumn("Writer", (lease) => lease.writer_id),
@@ -77,7 +83,9 @@ function appendRow(section, tagName, columns, getText) {
 // An element that holds selected text is not replaced, so that the text can be copied.
 function replaceContent(elementId, ...content) {
   const element = document.getElementById(elementId);
-  if (getSelection().isCollapsed || !getSelection().containsNode(element, true)) {
+  const holdsSelection = !getSelection().isCollapsed && getSelection().containsNode(element, true);
+  element.classList.toggle("paused", holdsSelection);
+  if (!holdsSelection) {
     element.replaceChildren(...content);
   }
 }
@@ -112,12 +120,32 @@ function renderPlot(plotId, title, getValue) {
   plot.nextSibling.textContent = `${title} over the last ${MAX_SAMPLE_COUNT} refreshes, from 0 to ${maximum.toFixed(1)}`;
 }
 
+// A table that was dropped or unloaded leaves the selector, with its samples.
+function updateSelector(tables) {
+  namesByDirectory.clear();
+  tables.forEach((table) => namesByDirectory.set(table.name, table.table_name));
+  for (const option of [...tableSelector.options]) {
+    if (!namesByDirectory.has(option.value)) {
+      samplesByTable.delete(option.value);
+      option.remove();
+    } else if (option.text !== describeTable(option.value)) {
+      option.text = describeTable(option.value);
+    }
+  }
+  const newTables = tables.filter((table) => !samplesByTable.has(table.name));
+  tableSelector.append(...newTables.map((table) => new Option(describeTable(table.name), table.name)));
+}
+
+function showSelectedWriters() {
+  document.getElementById("writers").replaceChildren("Loading.");
+  refreshWriters();
+}
+
 function renderStatus(status) {
   const leases = status.tables.flatMap((table) => table.leases.map((lease) => ({ ...lease, table: table.name, confirmed: table.confirmed })));
   leases.sort((left, right) => left.renewed_timestamp_ms - right.renewed_timestamp_ms);
-  const newTables = status.tables.filter((table) => !samplesByTable.has(table.name));
-  const hadSelection = tableSelector.value !== "";
-  tableSelector.append(...newTables.map((table) => new Option(table.name)));
+  const formerSelection = tableSelector.value;
+  updateSelector(status.tables);
   status.tables.forEach(recordSample);
   status.members.forEach((member) => readyMembers.set(member.address, member.ready));
   replaceContent("address", status.address);
@@ -127,17 +155,19 @@ function renderStatus(status) {
   renderTable("leases", LEASE_COLUMNS, leases, status.tables.reduce((count, table) => count + table.lease_count, 0));
   renderPlot("rate-plot", "Versions/s", (sample) => sample.versionRate);
   renderPlot("latency-plot", "This server's commit p99 in ms", (sample) => sample.latencyMs);
-  if (!hadSelection) {
-    refreshWriters();
+  if (tableSelector.value === "" || tableSelector.value !== formerSelection) {
+    showSelectedWriters();
   }
 }
 
 async function fetchJson(path, timeoutMs) {
   // fetch rejects a URL that inherits credentials from the page's URL.
   const url = new URL(path, location.origin + location.pathname);
-  const response = await fetch(url, { signal: AbortSignal.timeout(timeoutMs) });
+  const response = await fetch(url, { signal: AbortSignal.timeout(timeoutMs) }).catch((failure) => {
+    throw new Error(`the server does not respond (${failure.message})`);
+  });
   if (!response.ok) {
-    throw new Error(`HTTP status ${response.status}`);
+    throw new Error(response.status === 401 ? "the server rejects the token; reload the page to enter another" : `HTTP status ${response.status}`);
   }
   return response.json();
 }
@@ -151,7 +181,9 @@ async function refreshWriters() {
       renderTable("writers", WRITER_COLUMNS, writers.slice(0, MAX_WRITER_COUNT), writers.length);
     }
   } catch (failure) {
-    replaceContent("writers", `The writers cannot be listed: ${failure.message}`);
+    if (table === tableSelector.value) {
+      replaceContent("writers", `The writers cannot be listed: ${failure.message}`);
+    }
   }
 }
 
@@ -171,6 +203,6 @@ async function refreshStatus() {
   setTimeout(refreshStatus, REFRESH_INTERVAL_MS);
 }
 
-tableSelector.addEventListener("change", refreshWriters);
+tableSelector.addEventListener("change", showSelectedWriters);
 setInterval(refreshWriters, WRITER_REFRESH_INTERVAL_MS);
 refreshStatus();
