@@ -173,6 +173,17 @@ final class ChangeFeedTest extends WarehouseTest {
   }
 
   @Test
+  void refusesARestoreWhoseFormerDeletionVectorHasExpired() {
+    Table table = createTenRows();
+    engine.deleteRows(table, "id = 1").commitWithoutBatchId();
+    long version = table.restoreVersion(2).version();
+    table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO));
+
+    assertThatThrownBy(() -> Iterables.size(engine.readChangedRows(table, version - 1, version)))
+        .isInstanceOf(VersionUnavailableException.class);
+  }
+
+  @Test
   void continuesAcrossUndropUntilThoseVersionsExpire() {
     Table original = createTenRows();
     String tableId = original.getId();

@@ -19,7 +19,10 @@ final class RetentionCheck {
   }
 
   void checkSplit(ChangeSplit split) {
-    boolean readsPreviousVersion = split.isBefore() || !split.counterparts().isEmpty();
+    boolean readsPreviousVersion =
+        split.isBefore()
+            || !split.counterparts().isEmpty()
+            || split.files().stream().anyMatch(rows -> rows.excluded() != null);
     long requiredVersion = split.version() - (readsPreviousVersion ? 1 : 0);
     if (requiredVersion >= retainedVersion) {
       return;
