@@ -112,6 +112,9 @@ public final class JavaValues {
         || (type == PrimitiveType.FLOAT && value instanceof Float)) {
       return value;
     }
+    if (type.isFloatingPoint() && (value.equals(-0.0) || value.equals(-0.0f))) {
+      return type == PrimitiveType.DOUBLE ? (Object) (-0.0) : (Object) (-0.0f);
+    }
     return encodeScalar(field, value).toObject(type);
   }
 

@@ -77,6 +77,25 @@ final class ChangeBatchTest {
   }
 
   @Test
+  void keepsTheSignOfAZeroOfTheOtherFloatingPointClass() {
+    TableDefinition definition =
+        TableDefinition.parseText("id int, amount double, ratio float")
+            .withPrimaryKey(List.of("id"));
+    try (Catalog catalog =
+        Catalog.builder().setObjectStore(new MemoryObjectStore(InstantSource.system())).build()) {
+      KeyedTable keyed = KeyedTable.of(catalog.createTable("t", definition));
+
+      keyed.commitWithoutBatchId(
+          ChangeBatch.builder(definition)
+              .addUpsert(Map.of("id", 1, "amount", -0.0f, "ratio", -0.0))
+              .build());
+
+      assertThat(keyed.lookUpRows(Map.of("id", 1)))
+          .containsExactly(Map.of("id", 1, "amount", -0.0, "ratio", -0.0f));
+    }
+  }
+
+  @Test
   void refusesInvalidChangesWithoutAddingThem() {
     ChangeBatchBuilder builder = ChangeBatch.builder(DEFINITION);
 
