@@ -1,23 +1,22 @@
 package io.tablelog.data;
 
-import java.util.concurrent.CompletableFuture;
-import java.lang.reflect.Method;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.tablelog.client.Catalog;
-import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.client.Table;
 import io.tablelog.client.TablelogException;
 import io.tablelog.client.VersionUnavailableException;
+import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.sequencer.KeyedTable;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
+import java.lang.reflect.Method;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,13 +58,15 @@ class ExpiringVersionTest extends WarehouseTest {
   @ParameterizedTest
   @ValueSource(strings = {"query", "lookup", "revert"})
   void reportsTheExpiryOfTheVersion(String operation) {
-    actionResult = beforeDataRead.thenRunAsync(
-        () -> {
-          table.getLeases().forEach(lease -> table.releaseLease(lease.id()));
-          engine.overwriteRows(table, createSource(List.of(3)), "true").commitWithoutBatchId();
-          table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO).withErasesNow(true));
-          table.getObjectStore().deleteObjects(List.of(dataPath)).join();
-        });
+    actionResult =
+        beforeDataRead.thenRunAsync(
+            () -> {
+              table.getLeases().forEach(lease -> table.releaseLease(lease.id()));
+              engine.overwriteRows(table, createSource(List.of(3)), "true").commitWithoutBatchId();
+              table.runCleanup(
+                  CleanupOptions.DEFAULT.withRetention(Duration.ZERO).withErasesNow(true));
+              table.getObjectStore().deleteObjects(List.of(dataPath)).join();
+            });
 
     assertThatThrownBy(() -> runOperation(operation))
         .isInstanceOf(VersionUnavailableException.class);
@@ -74,7 +75,9 @@ class ExpiringVersionTest extends WarehouseTest {
   @ParameterizedTest
   @ValueSource(strings = {"query", "lookup", "revert"})
   void reportsAMissingFileOfARetainedVersion(String operation) {
-    actionResult = beforeDataRead.thenRunAsync(() -> table.getObjectStore().deleteObjects(List.of(dataPath)).join());
+    actionResult =
+        beforeDataRead.thenRunAsync(
+            () -> table.getObjectStore().deleteObjects(List.of(dataPath)).join());
 
     assertThatThrownBy(() -> runOperation(operation))
         .isExactlyInstanceOf(TablelogException.class)
@@ -90,7 +93,8 @@ class ExpiringVersionTest extends WarehouseTest {
         };
   }
 
-  private static CompletableFuture<?> invokeRead(Method method, ObjectStore store, Object[] arguments) {
+  private static CompletableFuture<?> invokeRead(
+      Method method, ObjectStore store, Object[] arguments) {
     try {
       return (CompletableFuture<?>) method.invoke(store, arguments);
     } catch (ReflectiveOperationException e) {

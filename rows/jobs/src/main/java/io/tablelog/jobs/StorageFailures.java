@@ -1,9 +1,9 @@
 package io.tablelog.jobs;
 
-import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableUnavailableException;
 import io.tablelog.client.TablelogException;
+import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.storage.StorageException;
 import java.util.function.Supplier;
 

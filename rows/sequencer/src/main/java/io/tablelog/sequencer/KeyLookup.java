@@ -1,6 +1,5 @@
 package io.tablelog.sequencer;
 
-import io.tablelog.jobs.StorageFailures;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.client.Snapshot;
@@ -11,6 +10,7 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.Value;
+import io.tablelog.jobs.StorageFailures;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.batch.RowMaps;
 import io.tablelog.parquet.batch.ScalarVector;
@@ -79,13 +79,17 @@ public final class KeyLookup {
   public static List<Map<String, @Nullable Object>> findRows(
       Table table, Snapshot snapshot, FileStores fileStores, Map<String, ?> key) {
     Schema schema = snapshot.getDefinition().getSchema();
-    return StorageFailures.readVersion(table, snapshot.getVersion(), () -> findRows(
+    return StorageFailures.readVersion(
         table,
-        snapshot,
-        fileStores,
-        key.keySet().stream().map(schema::getField).toList(),
-        List.of(new ArrayList<>(key.values())),
-        schema.getFields()));
+        snapshot.getVersion(),
+        () ->
+            findRows(
+                table,
+                snapshot,
+                fileStores,
+                key.keySet().stream().map(schema::getField).toList(),
+                List.of(new ArrayList<>(key.values())),
+                schema.getFields()));
   }
 
   /** Returns {@code columns} of the rows whose {@code keyFields} equal one of {@code keys}. */

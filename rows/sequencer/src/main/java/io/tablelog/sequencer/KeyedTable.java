@@ -7,7 +7,6 @@ import io.tablelog.client.Committed;
 import io.tablelog.client.GroupedBatch;
 import io.tablelog.client.PreviousBatch;
 import io.tablelog.client.Table;
-import io.tablelog.jobs.StorageFailures;
 import io.tablelog.parquet.store.FileStores;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.tablelog.data.query;
 
-import io.tablelog.jobs.StorageFailures;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Suppliers;
@@ -20,6 +19,7 @@ import io.tablelog.data.file.LocalFiles;
 import io.tablelog.data.file.ScanScope;
 import io.tablelog.data.sql.CatalogReferences;
 import io.tablelog.data.sql.SelectStatement;
+import io.tablelog.jobs.StorageFailures;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

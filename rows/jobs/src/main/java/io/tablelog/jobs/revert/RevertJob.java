@@ -1,6 +1,5 @@
 package io.tablelog.jobs.revert;
 
-import io.tablelog.storage.ObjectNotFoundException;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -36,6 +35,7 @@ import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.TableWriter;
 import io.tablelog.parquet.write.WriterOptions;
+import io.tablelog.storage.ObjectNotFoundException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
