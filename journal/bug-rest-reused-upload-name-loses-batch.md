@@ -6,6 +6,6 @@ Model-made tests of 0b923a3e found it.
 
 **Cause.** An upload was identified by its key alone.
 
-**Fix.** A repeated key is refused if its size or row count differs from a hash in its member's `request_id`, or if the upload is newer than the log object of its commit. A new batch id with only repeated keys is refused too. The last two checks also cover commits of 0.2.0. It costs 9 bytes for each file, and a HEAD request for each repeated one. A digest of the content was rejected, because it would outlive an erasure. So an upload of the same size and row count that cleanup has already deleted still looks like a repetition, unless it is all that a new batch id has.
+**Fix.** A repeated key is refused if its size or row count differs from a hash in its member's `request_id`, or if the upload is newer than the log object of its commit. A new batch id with only repeated keys is refused too. The last two checks also cover commits of 0.2.0. It costs 9 bytes for each file, and a HEAD request for each repeated one. A digest of the content was rejected, because it would outlive an erasure. [Another fix](bug-iceberg-deleted-upload-of-equal-size-is-skipped.md) covers an upload that cleanup has already deleted.
 
 **Test.** `IcebergAppendRetryTest.refusesAReusedNameWithAnotherSize` and `refusesAReusedNameWithTheSameSize`.

@@ -134,6 +134,8 @@ final class ClosedLeaseSweep {
     }
     return new CommittedKeys(context.engine())
         .visitCommits(unmatchedLeases, orphans::remove, input -> {})
-        .thenCompose(unused -> context.deleter().deleteOrphans(List.copyOf(orphans.values())));
+        .thenCompose(
+            unused ->
+                new ReusedNames(context, snapshot).deleteOrphans(List.copyOf(orphans.values())));
   }
 }

@@ -169,8 +169,7 @@ final class FullSweep {
 
   private CompletableFuture<Void> deleteMatches(
       List<ObjectInfo> objects, Predicate<String> isGarbage) {
-    return context
-        .deleter()
+    return new ReusedNames(context, snapshot)
         .deleteOrphans(objects.stream().filter(object -> isGarbage.test(object.key())).toList());
   }
 }

@@ -10,8 +10,6 @@ import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LogRecord;
-import io.tablelog.core.message.ReadRequest;
-import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.state.StagedObject;
 import io.tablelog.storage.ObjectInfo;
@@ -19,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
@@ -27,7 +26,7 @@ import java.util.regex.Pattern;
  * closed leases are ordinary orphans.
  */
 record StagingSweep(CleanupContext context, CleanupSnapshot snapshot, ErasureSchedule schedule) {
-  private static final String OPERATION = "expire-staged-files";
+  static final String OPERATION = "expire-staged-files";
   private static final Duration MAX_UNCOMMITTED_AGE = Duration.ofDays(7);
 
   /** Iceberg's Java client reads its manifest list again after the commit. */
@@ -73,8 +72,7 @@ record StagingSweep(CleanupContext context, CleanupSnapshot snapshot, ErasureSch
                   expired.add(objects.get(index));
                 }
               }
-              return context
-                  .deleter()
+              return new ReusedNames(context, snapshot)
                   .deleteOrphans(decided)
                   .thenCompose(
                       unused ->
@@ -95,16 +93,9 @@ record StagingSweep(CleanupContext context, CleanupSnapshot snapshot, ErasureSch
   }
 
   private CompletableFuture<Boolean> hasOutcome(StagedObject object) {
-    return context
-        .engine()
-        .readSnapshot(
-            ReadRequest.newBuilder()
-                .setTable(context.tableName())
-                .setMinimumVersion(snapshot.state().getVersion())
-                .setMaxStalenessMs(MIN_AGE.toMillis())
-                .setBatch(object.getBatchKey().toBuilder().setIncarnation(getIncarnation()))
-                .build())
-        .thenApply(ReadResponse::hasBatch);
+    return new ReusedNames(context, snapshot)
+        .findBatch(object.getBatchKey())
+        .thenApply(Optional::isPresent);
   }
 
   /** If an append has taken one of {@code objects} meanwhile, the next pass expires the others. */

@@ -5,6 +5,7 @@ import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LeaseHolder;
+import io.tablelog.storage.ObjectInfo;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -62,6 +63,16 @@ public record StagedObject(long leaseId, long incarnation, String key) {
         .setIncarnation(incarnation)
         .setWriterId(WRITER_PREFIX + LeaseHolders.hashToken(key).substring(0, 32))
         .build();
+  }
+
+  /** Returns the batch that cleanup commits before it deletes an upload that follows the append. */
+  public BatchKey getReuseKey() {
+    return getBatchKey().toBuilder().setBatchNumber(1).build();
+  }
+
+  /** Compares two modification times, both of which come from the store's clock. */
+  public static boolean isUploadedAfter(ObjectInfo upload, ObjectInfo logObject) {
+    return upload.lastModified().isAfter(logObject.lastModified());
   }
 
   /** Returns the member that decides {@code outcome}, provided that the lease is still open. */

@@ -26,6 +26,8 @@ import org.apache.iceberg.Transaction;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that repeat a file name or an epoch, with or without repeating its rows. */
 @Tag("slow")
@@ -61,16 +63,39 @@ class IcebergAppendRetryTest extends IcebergAppendFixture {
     assertThat(readIds()).containsExactly(1);
   }
 
-  @Test
-  void refusesAReusedNameWithTheSameSizeAfterItsDeletion() throws Exception {
-    beginAppend(writeFileAt(getFixedLocation(), 1, "a")).commit();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAReusedNameWithTheSameSizeAfterItsDeletion(boolean releasesLease) throws IOException {
+    DataFile unchanged = writeFile(0, "a");
+    beginAppend(unchanged, writeFileAt(getFixedLocation(), 1, "a")).commit();
     DataFile reused = writeFileAt(getFixedLocation(), 2, "a");
-    cleanUpAtAge(ONE_HOUR);
-    HttpResponse<String> response = sendAppend(beginAppend(reused));
+    Files.setLastModifiedTime(
+        Path.of(reused.location()), FileTime.from(Instant.now().plusSeconds(2)));
+    if (releasesLease) {
+      releaseStagingLeases();
+    }
+    table.runCleanup(CleanupOptions.DEFAULT.withErasesNow(true));
+    assertThat(listStagedObjects()).isEmpty();
+    view = loadView(server, Map.of());
+
+    assertResponse(sendAppend(beginAppend(reused)), 400, "new name");
+    assertResponse(sendAppend(beginAppend(unchanged)), 200, "");
+    assertThat(readIds()).containsExactly(0, 1);
+  }
+
+  @Test
+  void refusesAReusedNameWithTheTimeOfItsCommit() throws Exception {
+    DataFile original = writeFileAt(getFixedLocation(), 1, "a");
+    FileTime uploadTime = Files.getLastModifiedTime(Path.of(original.location()));
+    beginAppend(original).commit();
+    DataFile reused = writeFileAt(getFixedLocation(), 2, "a");
+    Files.setLastModifiedTime(Path.of(reused.location()), uploadTime);
+    int status = sendAppend(beginAppend(reused)).statusCode();
 
     KnownBugs.expectFailure(
         "iceberg-deleted-upload-of-equal-size-is-skipped",
-        () -> assertResponse(response, 400, "new name"));
+        "expected: 400 but was: 200",
+        () -> assertThat(status).isEqualTo(400));
   }
 
   @Test
@@ -113,9 +138,7 @@ class IcebergAppendRetryTest extends IcebergAppendFixture {
     String repeated = prepareRequest(beginAppend(file));
     String extended = prepareRequest(beginAppend(file, writeFile(2, "a")));
     String deleted = prepareRequest(beginAppend(file));
-    table.getLeases().stream()
-        .filter(lease -> lease.owner().equals(StagedObject.LEASE_OWNER))
-        .forEach(lease -> table.releaseLease(lease.id()));
+    releaseStagingLeases();
 
     assertResponse(sendRequest(repeated), 200, "");
     assertResponse(sendRequest(extended), 400, "is not open");
@@ -261,5 +284,11 @@ class IcebergAppendRetryTest extends IcebergAppendFixture {
 
   private HttpResponse<String> sendAppend(AppendFiles append) {
     return sendRequest(prepareRequest(append));
+  }
+
+  private void releaseStagingLeases() {
+    table.getLeases().stream()
+        .filter(lease -> lease.owner().equals(StagedObject.LEASE_OWNER))
+        .forEach(lease -> table.releaseLease(lease.id()));
   }
 }

@@ -80,7 +80,11 @@ record BatchLookup(TableEngine engine, TableState head, long incarnation) {
         .build();
   }
 
-  private CompletableFuture<Optional<BatchRecord>> findBatch(BatchKey key) {
+  BatchLookup refreshHead() {
+    return new BatchLookup(engine, Transfers.awaitResult(engine.confirmHead()), incarnation);
+  }
+
+  CompletableFuture<Optional<BatchRecord>> findBatch(BatchKey key) {
     return sendRead(ReadRequest.newBuilder().setBatch(key))
         .thenApply(
             response ->

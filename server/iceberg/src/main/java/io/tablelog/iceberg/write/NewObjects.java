@@ -80,19 +80,24 @@ record NewObjects(
         .getEntry()
         .getMembersList()
         .forEach(member -> fingerprints.put(member.getWriterId(), member.getRequestId()));
-    // Both modification times come from the store's clock.
     Optional<ObjectInfo> logObject =
         Transfers.awaitResult(store.headObject(LogFile.getKey(original.getLogSequence())));
     List<Optional<ObjectInfo>> uploads =
         Transfers.runConcurrently(
             files, BatchLookup.CONCURRENCY, file -> store.headObject(file.object().key()));
+    // Cleanup records a second upload before it deletes it, so the head is read after the uploads.
+    BatchLookup current = batches.refreshHead();
+    List<Optional<BatchRecord>> reuses =
+        Transfers.runConcurrently(
+            files, BatchLookup.CONCURRENCY, file -> current.findBatch(file.object().getReuseKey()));
     for (int index = 0; index < files.size(); index++) {
       ManifestEntry file = files.get(index);
       long fingerprint = fingerprints.getOrDefault(file.object().getBatchKey().getWriterId(), 0L);
       boolean isRewritten =
-          logObject.isPresent()
-              && uploads.get(index).isPresent()
-              && uploads.get(index).get().lastModified().isAfter(logObject.get().lastModified());
+          reuses.get(index).isPresent()
+              || (logObject.isPresent()
+                  && uploads.get(index).isPresent()
+                  && StagedObject.isUploadedAfter(uploads.get(index).get(), logObject.get()));
       // Release 0.2.0 stored no fingerprint.
       checkArgument(
           !isRewritten && (fingerprint == 0 || fingerprint == file.computeFingerprint()),
