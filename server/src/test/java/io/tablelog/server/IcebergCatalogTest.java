@@ -792,6 +792,42 @@ final class IcebergCatalogTest extends ServerFixture {
         "iceberg-time-travel-filter-binds-current-names", () -> assertThat(failure).isNull());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void plansOnlyTheLoadedTableAfterASwapOfNames(boolean requiresServerPlanning) {
+    org.apache.iceberg.catalog.Catalog reader = openReader(server, "server");
+    TableDefinition definition =
+        DEFINITION.withProperties(Map.of("iceberg.server-planning", "" + requiresServerPlanning));
+    appendFiles("former", 1);
+    appendFiles("former", 1);
+    TableScan formerScan = reader.loadTable(IDENTIFIER).newScan();
+    replaceByRename(definition, "first");
+    // The former table's scan names this version too.
+    assertThat(table.getSnapshot().getVersion()).isEqualTo(formerScan.snapshot().snapshotId());
+
+    assertThatThrownBy(() -> planLocations(formerScan)).hasMessageContaining("earlier table");
+    TableScan scan = reader.loadTable(IDENTIFIER).newScan();
+    List<String> locations = listLocations();
+    assertThat(planLocations(scan)).isEqualTo(locations).hasSize(2_100);
+    assertThat(scan.table().snapshot(table.getSnapshot().getVersion())).isNotNull();
+
+    replaceByRename(definition, "second");
+    if (requiresServerPlanning) {
+      assertThatThrownBy(() -> planLocations(scan)).hasMessageContaining("earlier table");
+    } else {
+      assertThat(planLocations(scan)).isEqualTo(locations);
+    }
+    assertThat(planLocations(reader.loadTable(IDENTIFIER).newScan())).isEqualTo(listLocations());
+  }
+
+  private void replaceByRename(TableDefinition definition, String temporaryName) {
+    table = catalog.createTable(temporaryName, definition);
+    appendFiles(temporaryName, 2_100);
+    catalog.renameTable(TABLE, "before_" + temporaryName);
+    catalog.renameTable(temporaryName, TABLE);
+    table = catalog.loadTable(TABLE);
+  }
+
   private static List<String> planLocations(TableScan scan) {
     List<String> locations = new ArrayList<>();
     try (CloseableIterable<FileScanTask> tasks =

@@ -542,9 +542,7 @@ final class WarehouseCatalogTest extends ServerFixture {
     assertThat(postJson(server, plan.formatted("former"), "{'snapshot-id':2}")).isEqualTo(200);
     assertThat(postJson(server, plan.formatted("former"), "{}")).isEqualTo(200);
     // Both tables had the name at version 3.
-    int status = postJson(server, plan.formatted("a"), "{'snapshot-id':3}");
-    KnownBugs.expectFailure(
-        "rest-server-plan-follows-swapped-name", () -> assertThat(status).isEqualTo(406));
+    assertThat(postJson(server, plan.formatted("a"), "{'snapshot-id':3}")).isEqualTo(406);
   }
 
   @Test

@@ -320,6 +320,7 @@ public final class IcebergEndpoint {
                 acceptsAllFiles(request)
                     ? response
                     : ReaderRules.adaptResponse(response, clientVersion))
+        .thenApply(response -> getPlannedTable(request).adaptResponse(response))
         .thenApply(
             response ->
                 getParameter(request, "snapshots").equals("refs")

@@ -3,10 +3,12 @@ package io.tablelog.iceberg.metadata;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
 import io.tablelog.core.format.MisreadFile;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.apache.iceberg.util.JsonUtil;
 
 /**
@@ -17,10 +19,43 @@ import org.apache.iceberg.util.JsonUtil;
  * @param misreadFile the most severe one in its snapshots
  */
 public record LoadResponse(String etag, byte[] json, MisreadFile misreadFile) {
+  private static final String PLANNING_MODE = "scan-planning-mode";
+
   /** Returns a response that overrides the client's planning mode. */
   public LoadResponse selectServerPlanning() {
     return createVariant(
-        "server", result -> result.putObject("config").put("scan-planning-mode", "server"));
+        "server", result -> result.putObject("config").put(PLANNING_MODE, "server"));
+  }
+
+  /**
+   * Returns a response whose client requests no plan of a current snapshot with an id up to {@code
+   * maxId}. The client plans from manifests if any snapshot has such an id. If it must plan on the
+   * server, a copy of the current snapshot with the id {@code qualifyId} gives becomes current.
+   */
+  public LoadResponse avoidPlansUpTo(long maxId, LongUnaryOperator qualifyId) {
+    return createVariant(
+        "after-" + maxId,
+        result -> {
+          ObjectNode metadata = result.withObjectProperty("metadata");
+          ArrayNode snapshots = metadata.withArrayProperty("snapshots");
+          long currentId = metadata.get("current-snapshot-id").asLong();
+          if (!result.path("config").has(PLANNING_MODE)) {
+            if (Iterables.any(
+                snapshots, snapshot -> snapshot.get("snapshot-id").asLong() <= maxId)) {
+              result.putObject("config").put(PLANNING_MODE, "client");
+            }
+          } else if (currentId <= maxId) {
+            long id = qualifyId.applyAsLong(currentId);
+            ObjectNode copy = snapshots.get(snapshots.size() - 1).deepCopy();
+            snapshots.add(copy.put("snapshot-id", id));
+            metadata.put("current-snapshot-id", id).withObject("/refs/main").put("snapshot-id", id);
+            metadata
+                .withArrayProperty("snapshot-log")
+                .addObject()
+                .put("snapshot-id", id)
+                .set("timestamp-ms", metadata.get("last-updated-ms"));
+          }
+        });
   }
 
   /** Returns a response with only the snapshot that a branch refers to. */

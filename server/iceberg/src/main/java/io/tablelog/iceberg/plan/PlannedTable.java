@@ -1,22 +1,33 @@
 package io.tablelog.iceberg.plan;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import io.tablelog.core.engine.TableEngine;
-import io.tablelog.core.message.ChangesRequest;
-import io.tablelog.core.message.ReadRequest;
-import io.tablelog.core.message.ReadResponse;
-import io.tablelog.core.service.RequestContext;
-import java.util.concurrent.CompletableFuture;
+import io.tablelog.iceberg.metadata.LoadResponse;
 
 /**
  * The table that a plan request names. The request's client may have loaded an earlier table of
- * that name, whose snapshot ids also start at 1.
+ * that name, whose snapshot ids also start at 1. So no plan accepts a version that such a table may
+ * have had, and no load makes a client send one.
  *
  * @param predecessorVersion the highest version of such a table, or 0 if none had the name
  */
 public record PlannedTable(TableEngine engine, String name, long predecessorVersion) {
+  /** The lower bits of a qualified snapshot id are its version. The others identify its table. */
+  private static final long VERSION_MASK = (1L << 40) - 1;
+
+  /**
+   * If a snapshot id of {@code response} is ambiguous, makes its client plan from manifests. If it
+   * must plan on the server, it gets a qualified id for the current snapshot instead.
+   */
+  public LoadResponse adaptResponse(LoadResponse response) {
+    return hasPredecessor()
+        ? response.avoidPlansUpTo(predecessorVersion, this::qualifyVersion)
+        : response;
+  }
+
   boolean hasPredecessor() {
     return predecessorVersion > 0;
   }
@@ -33,49 +44,22 @@ public record PlannedTable(TableEngine engine, String name, long predecessorVers
         name);
   }
 
-  /** Fails if {@code snapshotId} may be a predecessor's, and this table had another name then. */
-  CompletableFuture<Void> checkSnapshot(long snapshotId, RequestContext context) {
-    return snapshotId > predecessorVersion
-        ? completedFuture(null)
-        : checkNoRenameAfter(snapshotId, ReadRequest.getDefaultInstance(), context);
+  /** Returns the version of {@code snapshotId}, and fails if that may be a predecessor's. */
+  long resolveSnapshotId(long snapshotId) {
+    if (snapshotId == qualifyVersion(snapshotId & VERSION_MASK)) {
+      return snapshotId & VERSION_MASK;
+    }
+    if (hasPredecessor() && (snapshotId <= predecessorVersion || snapshotId > VERSION_MASK)) {
+      throw new UnsupportedPlanException(
+          "snapshot-id=%d may belong to an earlier table with the name %s. Load the table again, with the suffix :vN for an earlier version, or plan from manifests"
+              .formatted(snapshotId, name));
+    }
+    return snapshotId;
   }
 
-  /** Visits the alterations up to the version that {@code last} selects, since a rename is one. */
-  private CompletableFuture<Void> checkNoRenameAfter(
-      long snapshotId, ReadRequest last, RequestContext context) {
-    return engine
-        .readSnapshot(last, context)
-        .thenApply(ReadResponse::getDefinitionVersion)
-        .thenCompose(
-            version ->
-                version <= snapshotId
-                    ? completedFuture(null)
-                    : checkNotRename(snapshotId, version, context)
-                        .thenCompose(
-                            unused ->
-                                checkNoRenameAfter(
-                                    snapshotId,
-                                    ReadRequest.newBuilder().setVersion(version - 1).build(),
-                                    context)));
-  }
-
-  private CompletableFuture<Void> checkNotRename(
-      long snapshotId, long version, RequestContext context) {
-    ChangesRequest request =
-        ChangesRequest.newBuilder()
-            .setAcceptsRedacted(true)
-            .setAfterVersion(version - 1)
-            .setThroughVersion(version)
-            .build();
-    return engine
-        .readChanges(request, context)
-        .thenAccept(
-            page -> {
-              if (page.getEntries(0).getEntry().hasNaming()) {
-                throw new UnsupportedPlanException(
-                    "snapshot-id=%d may belong to an earlier table with the name %s. Load the table again, or plan from manifests"
-                        .formatted(snapshotId, name));
-              }
-            });
+  /** All servers of a warehouse must agree on this derivation. */
+  private long qualifyVersion(long version) {
+    long hash = Hashing.murmur3_128().hashString(engine.getName(), UTF_8).asLong();
+    return (1L << 62) | ((hash >>> 2) & ~VERSION_MASK) | version;
   }
 }

@@ -57,7 +57,11 @@ public final class ScanPlanner {
       PlannedTable table, byte[] request, RequestContext context) {
     ScanRequest scan = ScanRequest.parsePlanRequest(request).withTaskLabel(table.getTaskLabel());
     return scan.hasSnapshotId()
-        ? planPage(table, scan, true, context)
+        ? planPage(
+            table,
+            scan.withSnapshotId(table.resolveSnapshotId(scan.getSnapshotId())),
+            true,
+            context)
         : table
             .engine()
             .confirmHead()
@@ -117,11 +121,7 @@ public final class ScanPlanner {
                     .thenApplyAsync(
                         head -> bindScan(engine, scan, isFirstPage, version, head),
                         smallPlanExecutor))
-        .thenCompose(
-            bound ->
-                table
-                    .checkSnapshot(scan.getSnapshotId(), context)
-                    .thenCompose(unused -> readPage(bound, context)));
+        .thenCompose(bound -> readPage(bound, context));
   }
 
   private CompletableFuture<byte[]> readPage(BoundScan scan, RequestContext context) {
