@@ -24,7 +24,7 @@ The rejected options were reasoned about, not built.
 | Spark procedures | None | Relocating Delta Kernel, Iceberg and Avro into the connector's jar |
 
 Reading the erasure code showed two races, because redaction erases the paths of foreign files. A pass could redact a removal before any pass had deleted its file, so the horizon now stops at what the pass has swept.
-And a paused pass could read an original removal and then a redacted restore, and delete a live file, so it now leaves the adopted files before a redacted restore alone. No test produces either interleaving.
+And a paused pass could read an original removal and then a redacted restore, and delete a live file, so it now leaves the adopted files before a redacted restore alone. `ConcurrentErasureTest` produces both interleavings.
 The deterministic simulation does not generate migrations. `CatchUpTest` compares seeded histories of both formats with a model instead.
 
 ## Measurements

@@ -5,6 +5,7 @@ import io.tablelog.core.catalog.EntryRepair;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.cleanup.DeletedValues;
+import io.tablelog.core.cleanup.DeltaLogOwnership;
 import io.tablelog.core.cleanup.ErasureBacklog;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.cleanup.ErasureQueries;
@@ -433,9 +434,16 @@ public final class Catalog implements AutoCloseable {
                       () ->
                           new EntryRepair(catalog.getCatalogLog(), engines.getPool())
                               .findProblem(name)))
+              .or(() -> findLostSourceCommit(name, stores))
               .map(result::withProblem)
               .orElse(result)
           : withRetention;
     }
+  }
+
+  Optional<String> findLostSourceCommit(String directory, ExternalStores stores) {
+    return Blocking.awaitResult(
+        Failures.callTranslated(
+            () -> DeltaLogOwnership.findLostCommit(getEngine(directory), stores::getDirectory)));
   }
 }

@@ -95,6 +95,11 @@ public final class MigrationStep implements AutoCloseable {
                     "alter")));
   }
 
+  /** Describes a commit that has replaced or followed the fence of an adopted Delta source. */
+  public static Optional<String> findLostCommit(Table table, ExternalStores stores) {
+    return table.getCatalog().findLostSourceCommit(table.getDirectory(), stores);
+  }
+
   /** Returns the store of the table of {@code snapshot}. */
   public static ObjectStore getTableStore(Snapshot snapshot) {
     return snapshot.getSession().getParts().getObjectStore();

@@ -22,9 +22,15 @@ public final class AdoptCommand extends MigrationCommand {
           "Adopt a source that cannot be fenced. Rows that it commits afterwards are lost.")
   private boolean isForced;
 
+  @Option(
+      names = "--external",
+      description =
+          "Declare that a Delta source is no managed table of a metastore, whose drop would delete its files.")
+  private boolean isExternal;
+
   @Override
   MigrationResult runMigration(Catalog catalog, String name, MigrationOptions options) {
-    return Migration.adoptTable(catalog, name, options.setForced(isForced));
+    return Migration.adoptTable(catalog, name, options.setForced(isForced).setExternal(isExternal));
   }
 
   @Override

@@ -266,9 +266,16 @@ public final class TableDefinition implements Serializable {
 
   /** Returns this definition with {@code addedProperties} set. */
   public TableDefinition withProperties(Map<String, String> addedProperties) {
-    SortedMap<String, String> merged = new TreeMap<>(properties);
     addedProperties.forEach((key, value) -> TableProperties.validateProperty(key, value, schema));
-    merged.putAll(addedProperties);
+    return withStoredProperties(addedProperties);
+  }
+
+  /**
+   * Like {@link #withProperties}, but checks nothing, for values that a table has already stored.
+   */
+  public TableDefinition withStoredProperties(Map<String, String> storedProperties) {
+    SortedMap<String, String> merged = new TreeMap<>(properties);
+    merged.putAll(storedProperties);
     return new TableDefinition(schema, partitioning, lastFieldId, merged, retiredNames, primaryKey);
   }
 

@@ -60,7 +60,12 @@ public final class MigrationSources {
 
   /** Returns the key of the fence of a Delta {@code source}, relative to its root. */
   public static String getFenceKey(MigrationSource source) {
-    return String.format(Locale.ROOT, "_delta_log/%020d.json", source.getSnapshotId() + 1);
+    return getCommitKey(source.getSnapshotId() + 1);
+  }
+
+  /** Returns the key of the commit file of a Delta {@code version}, relative to its root. */
+  public static String getCommitKey(long version) {
+    return String.format(Locale.ROOT, "_delta_log/%020d.json", version);
   }
 
   /** Returns the end of the owner marker of the table with {@code tableId}. */

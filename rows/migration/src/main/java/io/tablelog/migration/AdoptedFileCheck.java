@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Inspects the files of a table that was adopted under earlier rules. No step can follow an
- * adoption, so it records their names by an alteration, and reports what needs a rewrite.
+ * Inspects the files of a table that was adopted under earlier rules, or with a sample. No step can
+ * follow an adoption, so it records their names by an alteration, and reports what needs a rewrite.
  */
 record AdoptedFileCheck(Table table, SourceStorage storage, MigrationOptions options) {
   /** Returns a warning for each kind of fault, with one example. */

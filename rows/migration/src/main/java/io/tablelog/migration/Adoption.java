@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Maps;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.ExternalStores;
 import io.tablelog.client.MigrationStep;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
@@ -50,6 +51,9 @@ record Adoption(
         retryConflicts(
             () -> {
               CatchUp first = beginCatchUp();
+              checkArgument(
+                  options.isExternal || !first.getSource().mayBeManaged(),
+                  "its first commit does not show an external table, and a metastore deletes a managed table's files when it drops that table. Check that it is external or in no metastore, and give --external");
               var unused = readPositions(first.getSource());
               first.setComparesAllFiles();
               return first.commitChanges(/* verifiesFiles= */ false, () -> {}).version();
@@ -190,11 +194,19 @@ record Adoption(
     MigrationSource adopted = MigrationStep.findSource(table.getSnapshot()).orElseThrow();
     if (adopted.getFormat() == MigrationSource.Format.DELTA
         && !DeltaSource.isFenced(storage, adopted)) {
+      try (ExternalStores stores = new ExternalStores(options.environment)) {
+        MigrationStep.findLostCommit(table, stores)
+            .ifPresent(
+                problem -> {
+                  throw new IllegalStateException("the adoption has committed. " + problem);
+                });
+      }
       warnings.add(
           "The log of %s no longer ends with the fence. The table lacks the rows of any commit after version %s"
               .formatted(adopted.getRoot(), adopted.getSnapshotId()));
     }
-    if (adopted.getInspectionRevision() < FileChecks.REVISION) {
+    if (adopted.getInspectionRevision() < FileChecks.REVISION
+        || (adopted.getHasUninspectedFiles() && !options.inspectsSample)) {
       warnings.addAll(
           new AdoptedFileCheck(table, storage, options).checkFiles(adopted.getFormat()));
     }

@@ -157,7 +157,10 @@ final class CatchUp {
             definition.reassignsNamesOf(head.getDefinition()) && hasFileWithoutIds(head);
         rechecksFiles =
             reassignsNames
-                || requireNonNull(previous).getInspectionRevision() < FileChecks.REVISION;
+                || requireNonNull(previous).getInspectionRevision() < FileChecks.REVISION
+                // The steps around the fence must be brief, so adopt checks such files before and
+                // after them.
+                || (previous.getHasUninspectedFiles() && !options.inspectsSample && !verifiesFiles);
       }
       // The statistics of a reassigned name are wrong, whatever the user has declared.
       FileChecks checks =
@@ -169,7 +172,9 @@ final class CatchUp {
       next.setHasPortableFooters(
               previous == null || rechecksFiles || previous.getHasPortableFooters())
           .setHasOnlyDeclaredFields(
-              previous == null || rechecksFiles || previous.getHasOnlyDeclaredFields());
+              previous == null || rechecksFiles || previous.getHasOnlyDeclaredFields())
+          .setHasUninspectedFiles(
+              previous != null && !rechecksFiles && previous.getHasUninspectedFiles());
       checks.updateGuarantees(next);
       if (defects.keySet().stream().anyMatch(FileProfile.Defect::affectsOnlyFilters)) {
         definition =

@@ -160,6 +160,9 @@ final class FileChecks {
 
   /** Clears each guarantee of {@code source} that the checked files do not keep. */
   void updateGuarantees(MigrationSource.Builder source) {
+    if (!sample.isEmpty()) {
+      source.setHasUninspectedFiles(true);
+    }
     boolean hasSkippedFile = maxSampledHash != Long.MAX_VALUE;
     if (hasSkippedFile
         || !examplesByDefect.keySet().stream().allMatch(FileProfile.Defect::affectsOnlyFilters)) {

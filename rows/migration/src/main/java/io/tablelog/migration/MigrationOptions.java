@@ -20,6 +20,7 @@ public final class MigrationOptions {
   @Nullable ZoneId timeZone;
   boolean inspectsSample;
   boolean isForced;
+  boolean isExternal;
   ProgressListener listener = ProgressListener.NONE;
 
   /** The encoded size of the files that one commit of a first run adds, which bounds its memory. */
@@ -91,6 +92,16 @@ public final class MigrationOptions {
   @CanIgnoreReturnValue
   public MigrationOptions setForced(boolean isForced) {
     this.isForced = isForced;
+    return this;
+  }
+
+  /**
+   * Declares that no metastore deletes a Delta source's directory when it drops the table. An
+   * adoption needs this unless the source's first commit shows it.
+   */
+  @CanIgnoreReturnValue
+  public MigrationOptions setExternal(boolean isExternal) {
+    this.isExternal = isExternal;
     return this;
   }
 

@@ -49,7 +49,7 @@ class BucketTest extends MigrationTestBase {
         Migration.migrateTable(remote, NAME, "s3a://lake/delta events/", options);
         String key = source.appendFile(2).path().getFileName().toString();
         uploadSource(source, root);
-        Migration.adoptTable(remote, NAME, options);
+        Migration.adoptTable(remote, NAME, options.setExternal(true));
         Table table = remote.loadTable(NAME);
         assertThat(table.getSnapshot().getRowCount()).isEqualTo(15);
         try (Transaction transaction = table.beginTransaction()) {

@@ -220,4 +220,38 @@ class CatchUpTest extends MigrationTestBase {
                     catalog, "plain", other.getLocation(), other.createOptions()))
         .hasMessageContaining("migrate did not create it");
   }
+
+  @Test
+  void keepsAStoredPropertyThatWouldNowBeRefused() throws IOException {
+    TestSource source = createSource("delta");
+    migrateSource(source);
+    Snapshot head = loadTable().getSnapshot();
+    TableDefinition stored =
+        head.getDefinition().withStoredProperties(Map.of("erasure_deadline", "14d"));
+    try (MigrationStep step = MigrationStep.beginStep(catalog, head, stored)) {
+      var unused =
+          step.commitFiles(
+              MigrationStep.findSource(head).orElseThrow().toBuilder()
+                  .clearIncarnation()
+                  .clearVersion()
+                  .build(),
+              List.of(),
+              List.of());
+    }
+    source.appendFile(1);
+
+    assertThatThrownBy(
+            () ->
+                migrateSource(
+                    source,
+                    source.createOptions().setTableProperties(Map.of("erasure_deadline", "7d"))))
+        .hasMessageContaining("erasure-deadline");
+    migrateSource(
+        source, source.createOptions().setTableProperties(Map.of("erasure_deadline", "14d")));
+    adoptSource(source);
+
+    source.assertSameRows(loadTable());
+    assertThat(loadTable().getSnapshot().getDefinition().getProperties())
+        .containsEntry("erasure_deadline", "14d");
+  }
 }

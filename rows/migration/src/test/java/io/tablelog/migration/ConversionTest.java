@@ -17,6 +17,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -169,13 +170,7 @@ class ConversionTest extends MigrationTestBase {
   void findsOneUnreadableFileAmongMany() throws Exception {
     IcebergTestSource source = (IcebergTestSource) createSource("iceberg2");
     Path valid = source.writeFile(1, 1).path();
-    List<Path> paths =
-        IntStream.range(0, 257)
-            .mapToObj(index -> source.root.resolve(index + ".parquet"))
-            .sorted(
-                Comparator.comparingLong(
-                    path -> DataFile.builder().setPath(path.toString()).build().computePathHash()))
-            .toList();
+    List<Path> paths = listPathsInSampleOrder(source);
     for (Path path : paths.subList(0, 256)) {
       Files.copy(valid, path);
     }
@@ -190,9 +185,55 @@ class ConversionTest extends MigrationTestBase {
     assertThat(
             migrateSource(source, source.createOptions().setInspectsSample(true)).addedFileCount())
         .isEqualTo(257);
-    List<List<Object>> rows = TestSource.readRows(loadTable(), Predicates.alwaysTrue());
+    assertThatThrownBy(() -> TestSource.readRows(loadTable(), Predicates.alwaysTrue()))
+        .hasMessageContainingAll(paths.get(256).toString(), "field id");
+    assertThat(migrateSource(source, source.createOptions().setInspectsSample(true)).duplicate())
+        .isTrue();
+    assertThatThrownBy(() -> migrateSource(source)).hasMessageContaining("no name mapping");
+    assertThatThrownBy(() -> adoptSource(source)).hasMessageContaining("no name mapping");
+    Migration.adoptTable(catalog, NAME, source.createOptions().setInspectsSample(true));
+    assertThat(adoptSource(source).warnings())
+        .singleElement()
+        .asString()
+        .contains("no name mapping");
+  }
+
+  @Test
+  void correctsStatisticsOutsideTheSampleInALaterRun() throws Exception {
+    DeltaTestSource source = (DeltaTestSource) createSource("delta");
+    ModelFile valid = source.writeFile(1, 1);
+    List<Path> paths = listPathsInSampleOrder(source);
+    List<Map<String, Object>> actions = new ArrayList<>();
+    for (Path path : paths) {
+      Files.copy(valid.path(), path);
+      long statedId = valid.firstId() + (path.equals(paths.get(256)) ? 1 : 0);
+      actions.add(
+          Map.of(
+              "add",
+              source.describeFile(new ModelFile(path, 1, statedId, 1, new RoaringBitmap()))));
+    }
+    source.commitActions(actions);
+    migrateSource(source, source.createOptions().setInspectsSample(true));
+    int rowCount = TestSource.readRows(loadTable(), Predicates.equal("id", valid.firstId())).size();
+
+    assertThat(migrateSource(source).addedFileCount()).isEqualTo(1);
+    assertThat(TestSource.readRows(loadTable(), Predicates.equal("id", valid.firstId())))
+        .hasSize(257);
+    assertThat(migrateSource(source).duplicate()).isTrue();
     KnownBugs.expectFailure(
-        "migration-unsampled-file", () -> assertThat(rows).containsOnly(List.of(0L, 1)));
+        "migration-unsampled-file",
+        "expected: 257 but was: 256",
+        () -> assertThat(rowCount).isEqualTo(257));
+  }
+
+  /** Returns 257 paths, of which only the last is outside the sample. */
+  private static List<Path> listPathsInSampleOrder(TestSource source) {
+    return IntStream.range(0, 257)
+        .mapToObj(index -> source.root.resolve(index + ".parquet"))
+        .sorted(
+            Comparator.comparingLong(
+                path -> DataFile.builder().setPath(path.toString()).build().computePathHash()))
+        .toList();
   }
 
   @Test

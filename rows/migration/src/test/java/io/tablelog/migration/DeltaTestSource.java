@@ -103,7 +103,9 @@ final class DeltaTestSource extends TestSource {
 
   @Override
   MigrationOptions createOptions() {
-    return new MigrationOptions().setEnvironment(Map.of());
+    return new MigrationOptions()
+        .setEnvironment(Map.of())
+        .setExternal(!Files.exists(getCommitPath(0)));
   }
 
   /**

@@ -244,4 +244,83 @@ class SourceFenceTest extends MigrationTestBase {
                     catalog, "clone", clone.getLocation(), clone.createOptions()))
         .hasMessageContaining("_tablelog_owner");
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CREATE TABLE AS SELECT, isManaged, true, true",
+    "CREATE OR REPLACE TABLE, isManaged, true, true",
+    "CREATE TABLE, queryId, 1, true",
+    "CLONE, source, other, true",
+    "CONVERT, catalogTable, events, true",
+    "CONVERT, numFiles, 1, false",
+    "CREATE TABLE, isManaged, false, false",
+    "CREATE TABLE, location, /events, false",
+    "WRITE, mode, Append, false"
+  })
+  void needsADeclarationIfAMetastoreMayOwnTheDirectory(
+      String operation, String parameter, String value, boolean isRefused) throws IOException {
+    DeltaTestSource source = (DeltaTestSource) createSource("delta");
+    List<String> actions = Files.readAllLines(source.getCommitPath(0));
+    actions.set(
+        0,
+        DeltaTestSource.formatJson(
+            Map.of(
+                "commitInfo",
+                Map.of("operation", operation, "operationParameters", Map.of(parameter, value)))));
+    Files.write(source.getCommitPath(0), actions);
+    migrateSource(source);
+
+    if (isRefused) {
+      assertThatThrownBy(() -> adoptSource(source)).hasMessageContaining("--external");
+    }
+    source.appendFile(1);
+    Migration.adoptTable(catalog, NAME, source.createOptions().setExternal(isRefused));
+
+    source.assertSameRows(loadTable());
+    assertThat(adoptSource(source).duplicate()).isTrue();
+  }
+
+  @Test
+  void needsADeclarationIfTheFirstCommitHasExpired() throws IOException {
+    TestSource source = createSource("delta");
+    source.appendFile(1);
+    source.expireHistory();
+    migrateSource(source);
+
+    assertThatThrownBy(
+            () -> Migration.adoptTable(catalog, NAME, source.createOptions().setExternal(false)))
+        .hasMessageContaining("--external");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsACommitAfterTheAdoption(boolean replacesFence) throws IOException {
+    DeltaTestSource source = (DeltaTestSource) createSource("delta");
+    source.appendFile(1);
+    migrateSource(source);
+    adoptSource(source);
+    assertThat(loadTable().verifyTable().problems()).isEmpty();
+    Path commit = source.getCommitPath(source.getVersion() + (replacesFence ? 1 : 2));
+    Files.write(commit, Files.readAllBytes(source.getCommitPath(source.getVersion())));
+
+    assertThat(loadTable().verifyTable().problems())
+        .singleElement()
+        .asString()
+        .contains(commit.toString());
+    assertThatThrownBy(() -> adoptSource(source)).hasMessageContaining(commit.toString());
+
+    Files.delete(commit);
+    assertThat(loadTable().verifyTable().problems()).isEmpty();
+  }
+
+  @Test
+  void ignoresTheCommitsOfALaterTableAtTheSameRoot() throws IOException {
+    TestSource source = createSource("delta");
+    migrateSource(source);
+    adoptSource(source);
+    MoreFiles.deleteRecursively(source.root, RecursiveDeleteOption.ALLOW_INSECURE);
+    new DeltaTestSource(source.root).appendFile(1);
+
+    assertThat(loadTable().verifyTable().problems()).isEmpty();
+  }
 }

@@ -4,16 +4,22 @@ import static io.tablelog.core.state.MigrationSources.DELTA_FENCE_PREFIX;
 import static io.tablelog.parquet.store.Transfers.awaitResult;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.collect.Streams;
 import io.delta.kernel.internal.actions.Protocol;
 import io.delta.kernel.internal.tablefeatures.TableFeature;
 import io.tablelog.migration.source.SourceStorage;
 import io.tablelog.storage.ObjectInfo;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -51,6 +57,38 @@ record DeltaCommits(SourceStorage storage, String logDirectory) {
     byte[] prefix = DELTA_FENCE_PREFIX.getBytes(UTF_8);
     return storage.findObject(getLocation(version)).isPresent()
         && Arrays.equals(awaitResult(file.store().getRange(file.key(), 0, prefix.length)), prefix);
+  }
+
+  /**
+   * Returns false if the first commit shows that the table was created at a path of its own. Only
+   * Spark records {@code isManaged}, and the log's cleanup deletes that commit.
+   */
+  boolean mayBeManaged() {
+    Optional<byte[]> firstCommit = storage.findContent(getLocation(0));
+    if (firstCommit.isEmpty()) {
+      return true;
+    }
+    JsonNode info = parseCommitInfo(firstCommit.get());
+    JsonNode parameters = info.path("operationParameters");
+    if (parameters.has("isManaged")) {
+      return parameters.get("isManaged").asBoolean(true);
+    }
+    return parameters.has("catalogTable")
+        || (info.path("operation").asText().matches("(CREATE|REPLACE|CLONE).*")
+            && !parameters.has("location"));
+  }
+
+  private static JsonNode parseCommitInfo(byte[] content) {
+    try (MappingIterator<JsonNode> actions =
+        new ObjectMapper().readerFor(JsonNode.class).readValues(content)) {
+      return Streams.stream(actions)
+          .filter(action -> action.hasNonNull("commitInfo"))
+          .map(action -> action.get("commitInfo"))
+          .findFirst()
+          .orElse(MissingNode.getInstance());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**

@@ -210,6 +210,11 @@ public final class DeltaSource implements SourceTable {
   }
 
   @Override
+  public boolean mayBeManaged() {
+    return commits.mayBeManaged();
+  }
+
+  @Override
   public boolean tryFence() {
     return commits.tryFence(snapshot.getVersion(), snapshot.getProtocol());
   }

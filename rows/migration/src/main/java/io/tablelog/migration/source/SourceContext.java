@@ -10,7 +10,6 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableProperties;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -79,14 +78,17 @@ public record SourceContext(
     if (current != null) {
       definition = definition.withLastFieldId(current.getLastFieldId());
     }
-    Map<String, String> merged = new HashMap<>(properties);
-    if (current != null) {
-      merged.putAll(
-          Maps.filterKeys(
-              TableProperties.updateColumnNames(current, schema),
-              key -> !isCommentKey(key) || ownCommentKeys.contains(key)));
-    }
-    merged.putAll(tableProperties);
-    return definition.withProperties(merged);
+    Map<String, String> stored =
+        current == null
+            ? Map.of()
+            : Maps.filterKeys(
+                TableProperties.updateColumnNames(current, schema),
+                key -> !isCommentKey(key) || ownCommentKeys.contains(key));
+    // An earlier release may have stored a value that is now refused, and no run can remove it.
+    return definition
+        .withProperties(properties)
+        .withStoredProperties(stored)
+        .withProperties(
+            Maps.filterEntries(tableProperties, entry -> !stored.entrySet().contains(entry)));
   }
 }

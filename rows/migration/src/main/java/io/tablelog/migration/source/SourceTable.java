@@ -29,6 +29,11 @@ public interface SourceTable {
   /** Returns the highest committed batch number of each writer id. */
   Map<String, Long> readStreamPositions();
 
+  /** Returns whether a metastore may delete the source's directory when it drops the table. */
+  default boolean mayBeManaged() {
+    return false;
+  }
+
   /**
    * Keeps the source's writers from committing. Idempotent.
    *
