@@ -18,8 +18,18 @@ record IncarnationChain(AsyncTable table, List<FormerIdentity> dropped) {
         AsyncTable table, long afterVersion, long throughVersion);
   }
 
+  /** The versions of a drop and of its undrop's create entry yield the undrop's last version. */
+  CompletableFuture<Snapshot> getSnapshotAt(long version) {
+    long readableVersion =
+        dropped.stream()
+            .filter(former -> former.getLastVersion() < version)
+            .mapToLong(former -> former.getLastVersion() + UNDROP_VERSION_COUNT)
+            .reduce(version, Math::max);
+    return selectHandle(readableVersion).getSnapshotAt(readableVersion);
+  }
+
   /** Returns the handle of the incarnation that has {@code version}. */
-  AsyncTable selectHandle(long version) {
+  private AsyncTable selectHandle(long version) {
     return dropped.stream()
         .filter(former -> version <= former.getLastVersion())
         .findFirst()

@@ -86,7 +86,8 @@ public final class Table {
   /**
    * Returns the handle for a stream that has read up to {@code version} under {@code tableId}. Its
    * {@link #readHistory}, {@link #readChanges} and {@link #getSnapshotAt(long)} also reach the
-   * versions before an undrop, and omit the entries of the drop and the undrop.
+   * versions before an undrop, and omit the entries of the drop and the undrop. The snapshot at any
+   * of those three entries is that of the last one, which has the rows from before the drop.
    *
    * @throws ResumeRefusedException if the id is another table's, or a promotion has lost that
    *     version
@@ -153,7 +154,7 @@ public final class Table {
    * @throws VersionUnavailableException if {@code version} is not committed or not retained
    */
   public Snapshot getSnapshotAt(long version) {
-    return Blocking.awaitResult(incarnations.selectHandle(version).getSnapshotAt(version));
+    return Blocking.awaitResult(incarnations.getSnapshotAt(version));
   }
 
   /** Returns the newest version committed at or before {@code time}, if it is retained. */

@@ -28,6 +28,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -197,6 +198,11 @@ final class ChangeFeedTest extends WarehouseTest {
     assertThat(engine.readChangedRows(resumed, 2, version))
         .map(row -> row.type() + " " + row.values().get("id"))
         .containsExactly("DELETE 1", "DELETE 2");
+    assertThat(
+            LongStream.range(2, version)
+                .mapToObj(
+                    start -> Iterables.size(engine.readChangedRows(resumed, start, start + 1))))
+        .containsExactly(1, 0, 0, 0, 1);
     table.runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO));
     assertThatThrownBy(() -> Iterables.size(engine.readChangedRows(resumed, 2, version)))
         .hasMessageContaining("version 3 of table t have expired");
