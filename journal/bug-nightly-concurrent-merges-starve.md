@@ -12,4 +12,20 @@
 - **Cost:** A turn writes a log record every few seconds. A statement no longer gives up its turn for a large redo, and its turn may last 2 minutes instead of 30 s. Appends wait for each slow statement's last round.
   Twenty such merges on two cores all committed within 502 s, with appends at 0.19 s at the median, 0.97 s at p99 and 1.6 s at most.
 - **Test:** `WriterDelaysTest`, and `HoldTest.servesTurnsInOrderLongAfterTheirTimeout` with the seeded bug `turn-loses-priority`.
-- **Still open:** The script passed once, with eight commits in 121 s. It failed three times on later builds: twice with no commit in 150 s on a saturated machine, and at bfda4453, with its two cores to itself, with commits only after 117 and 133 s. The cause of that late first commit is unknown. There is no expected-failure test.
+
+## The second cause
+
+With ordered turns the script passed once, in 121 s, and then failed four times with 0 to 2 commits. Timelines of the rounds and thread dumps showed that no turn was involved: the first rounds alone took 60 s.
+
+- **Cause:** Each statement read every appended file itself, so eight needed 240 requests a second, of a process that could send about 70. And over 250 files, however small, went to Spark's tasks.
+  Each of a round's 16 tasks waits for its vectors, reads and uploads in turn, so eight rounds of 1,300 files took 40 s in 16 slots, and met 1,200 new files. The driver takes 7 s for them.
+- **Fix:** `SharedFileCache` gives the statements of a process one read of each small file. `FileChange.getDriverWeight` lets the driver take 4,000 small files.
+- **Failed attempt:** With the cache alone, five of eight committed in 150 s, the first after 93 s.
+- **Cost:** The cache takes up to a 32nd of the heap while statements run. Appends wait for each merge's last round, as before.
+- **Test:** `SmallFileBacklogTest`.
+
+| On two cores | First commit | Last commit | Appends: median, p99, slowest |
+|---|---|---|---|
+| Eight merges, before | none in 150 s | | 0.30, 1.0 and 1.6 s, with no hold |
+| Eight merges | 25 s | 68 s | 0.21, 2.4 and 3.1 s |
+| Twenty merges | 43 s | 183 s | 0.21, 1.9 and 3.3 s |

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -126,9 +127,18 @@ final class Backlog {
 
   /** Returns the estimated cost of the work, in bytes. */
   long getWeight() {
+    return sumChanges(FileChange::getWeight);
+  }
+
+  /** Returns the share of the driver's limit that the work takes, in bytes. */
+  long getDriverWeight() {
+    return sumChanges(FileChange::getDriverWeight);
+  }
+
+  private long sumChanges(ToLongFunction<FileChange> weigher) {
     return changes.values().stream()
         .flatMap(FileChange::splitIfRenumbered)
-        .mapToLong(FileChange::getWeight)
+        .mapToLong(weigher)
         .sum();
   }
 

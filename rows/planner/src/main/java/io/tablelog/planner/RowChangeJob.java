@@ -21,6 +21,7 @@ import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.planner.engine.Execution;
 import io.tablelog.planner.engine.Statement;
 import io.tablelog.planner.source.MaterializedSource;
+import io.tablelog.planner.task.SharedFileCache;
 import io.tablelog.storage.ObjectNotFoundException;
 import java.time.Duration;
 import java.util.Optional;
@@ -141,7 +142,8 @@ public final class RowChangeJob extends TableJob {
       RedoPolicy policy,
       @Nullable BatchId batch) {
     Execution execution = new HoldAwareExecution(statement.getExecution(), transaction);
-    try (var source =
+    try (var unused = SharedFileCache.registerStatement();
+        var source =
             MaterializedSource.materializeSource(
                 statement.getEngine(),
                 statement.findSource().orElse(null),

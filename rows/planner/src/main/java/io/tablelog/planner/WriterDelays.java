@@ -75,9 +75,9 @@ final class WriterDelays {
 
   /** Returns whether the next round runs in the driver, where it never waits for a task slot. */
   boolean fitsDriver(Backlog backlog) {
-    long weight = backlog.getWeight();
-    return weight <= maxDriverWeight
-        || (unshrunkRoundCount >= MAX_UNSHRUNK_ROUND_COUNT && weight <= MAX_UNSHRUNK_DRIVER_WEIGHT);
+    return backlog.getDriverWeight() <= maxDriverWeight
+        || (unshrunkRoundCount >= MAX_UNSHRUNK_ROUND_COUNT
+            && backlog.getWeight() <= MAX_UNSHRUNK_DRIVER_WEIGHT);
   }
 
   /** Asks for a hold only after a round in the driver, which has loaded all that the last needs. */

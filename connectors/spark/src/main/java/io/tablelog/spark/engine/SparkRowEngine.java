@@ -117,6 +117,11 @@ final class SparkRowEngine implements RowEngine {
   }
 
   @Override
+  public Object getTableStoreIdentity() {
+    return getFileStores().resolveLocation(table.location());
+  }
+
+  @Override
   public FileStores getFileStores() {
     return table.storage().getStores();
   }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
+import io.tablelog.client.ExternalStores;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.runtime.Futures;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -50,9 +52,25 @@ public final class TableReader {
   private final TableDefinition definition;
   private final Function<String, StoredFile> resolvePath;
   private final DeletionVectorReader vectors;
+  private final SmallFileCache cache;
+
+  /** Lets several readers share the request for a small file of the table. Thread-safe. */
+  public interface SmallFileCache {
+    SmallFileCache NONE = (file, read) -> read.get();
+
+    /** {@code read} yields a reader that has all of {@code file} in memory. */
+    CompletableFuture<RangeReader> readFile(
+        DataFile file, Supplier<CompletableFuture<RangeReader>> read);
+  }
 
   /** Creates a reader of files in {@code tableStore}, and of imported ones in {@code stores}. */
   public TableReader(TableDefinition definition, ObjectStore tableStore, FileStores stores) {
+    this(definition, tableStore, stores, SmallFileCache.NONE);
+  }
+
+  public TableReader(
+      TableDefinition definition, ObjectStore tableStore, FileStores stores, SmallFileCache cache) {
+    this.cache = cache;
     this.definition = definition;
     this.resolvePath = path -> stores.resolvePath(tableStore, path);
     this.vectors = new DeletionVectorReader(tableStore);
@@ -133,13 +151,15 @@ public final class TableReader {
   /** Reads the footer of {@code file}, and all of a small file, usually with one request. */
   public CompletableFuture<OpenedFile> readFooter(DataFile file) {
     long byteCount = file.getByteCount();
+    boolean isSmall = byteCount <= WHOLE_FILE_BYTE_COUNT;
+    ByteRange range = new ByteRange(isSmall ? 0 : byteCount - TAIL_BYTE_COUNT, byteCount);
+    RangeReader reader = new RangeReader(resolvePath.apply(file.getPhysicalPath()));
+    // The owner of an imported file can replace it.
+    boolean isShared = isSmall && !ExternalStores.isAbsolute(file.getPhysicalPath());
     return DamagedObjectException.explainFailure(
         "Data file " + file.getPhysicalPath(),
-        new RangeReader(resolvePath.apply(file.getPhysicalPath()))
-            .cacheRange(
-                new ByteRange(
-                    byteCount <= WHOLE_FILE_BYTE_COUNT ? 0 : byteCount - TAIL_BYTE_COUNT,
-                    byteCount))
+        (isShared ? cache : SmallFileCache.NONE)
+            .readFile(file, () -> reader.cacheRange(range))
             .thenCompose(
                 ranges ->
                     ParquetFooter.readObject(ranges, byteCount)

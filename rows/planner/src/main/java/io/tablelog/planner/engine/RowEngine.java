@@ -23,6 +23,11 @@ public interface RowEngine extends Serializable {
   /** Returns the table's store, which retries failed requests. The planner does not close it. */
   ObjectStore getTableStore();
 
+  /** Returns a value that is equal for engines that reach one table with the same credentials. */
+  default Object getTableStoreIdentity() {
+    return getTableStore();
+  }
+
   /** Returns the stores of imported files. The planner does not close them. */
   FileStores getFileStores();
 

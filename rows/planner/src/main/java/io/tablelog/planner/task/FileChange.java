@@ -23,6 +23,12 @@ public record FileChange(
 
   private static final int ROW_WEIGHT = 8;
 
+  /**
+   * The driver opens at least 64 files at once, and each of an engine's tasks waits for several
+   * requests in turn. So tasks are faster only for this many times more small files.
+   */
+  private static final int DRIVER_OPEN_WEIGHT_DIVISOR = 16;
+
   /** Returns the cost of reading {@code file}, in bytes. */
   static long weighFile(DataFile file) {
     return OPEN_WEIGHT + file.getByteCount() + ROW_WEIGHT * file.getPhysicalRowCount();
@@ -42,6 +48,11 @@ public record FileChange(
             : Math.min(-restoredCount, actions.matched().getView().getLongCardinality());
     rowCount += actions.keyedRows().reevaluated().getView().getLongCardinality();
     return Math.min(weight, OPEN_WEIGHT * (1 + rowCount));
+  }
+
+  /** Returns the share of the driver's limit that this change takes, in bytes. */
+  public long getDriverWeight() {
+    return getWeight() - OPEN_WEIGHT + OPEN_WEIGHT / DRIVER_OPEN_WEIGHT_DIVISOR;
   }
 
   public DataFile getFile() {

@@ -110,7 +110,15 @@ public record StatementPlan(
   }
 
   TableReader createReader() {
-    return new TableReader(definition, getStore(), engine.getFileStores());
+    ObjectStore store = getStore();
+    Object storeIdentity = engine.getTableStoreIdentity();
+    return new TableReader(
+        definition,
+        store,
+        engine.getFileStores(),
+        Prefetcher.isLocal(store)
+            ? TableReader.SmallFileCache.NONE
+            : (file, read) -> SharedFileCache.readFile(storeIdentity, file, read));
   }
 
   FileCopier createCopier() {
