@@ -84,6 +84,39 @@ class SequencerBacklogTest extends SequencingFixture {
     assertThat(table.getSnapshot().getRowCount()).isEqualTo(batchCount + 1);
   }
 
+  @Test
+  void restartsTheTimeoutOfABatchWhileItsSequencerMakesProgress() throws Exception {
+    List<Node> nodes = startNodes(1);
+    Node node = nodes.get(0);
+    upsertRow(
+            openClient(nodes).createTable(TABLE, KEYED_DEFINITION),
+            "a",
+            0,
+            Map.of("id", 1, "tag", "a"))
+        .join();
+    // The sequencer reports its progress after half of this time.
+    Table table =
+        closeLater(configureClient(nodes).setRequestTimeout(Duration.ofSeconds(16)).build())
+            .loadTable(TABLE);
+
+    CompletableFuture<Committed> commit =
+        node.stallAtUpload(() -> upsertRow(table, "a", 1, Map.of("id", 1, "tag", "b")));
+    waitUntil(
+        () ->
+            commit.isDone()
+                || fetchPath(node.server, "/metrics")
+                    .body()
+                    .lines()
+                    .anyMatch(
+                        line ->
+                            line.startsWith("tablelog_sequencer_batches_total{outcome=\"delayed\"")
+                                && Double.parseDouble(line.substring(line.lastIndexOf(' '))) > 0));
+    node.resumeUploads();
+
+    assertThat(commit.join().duplicate()).isFalse();
+    assertThat(readTags(table, 1)).containsExactly("b");
+  }
+
   /** Returns false after a timeout. */
   private static boolean tryUpsert(Table table, long batchNumber, Map<String, ?> row) {
     try {

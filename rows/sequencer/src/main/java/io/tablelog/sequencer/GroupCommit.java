@@ -156,6 +156,7 @@ final class GroupCommit implements AutoCloseable {
       if (keyPredicate == null) {
         return List.of();
       }
+      context.progress().recordStep();
       editsListener.accept(edits);
       Duration roundDuration = stopwatch.elapsed();
       contention.setPredicate(keyPredicate);
@@ -169,12 +170,28 @@ final class GroupCommit implements AutoCloseable {
       try {
         Stopwatch waitTime = Stopwatch.createStarted();
         Committed committed = contention.commitInTurn(() -> sendGroup(waitTime));
+        context.progress().recordStep();
+        LOG.debug(
+            "Round {} took {} ms and committed {} batches as version {} after {} ms",
+            roundCount,
+            roundDuration.toMillis(),
+            members.size(),
+            committed.version(),
+            waitTime.elapsed().toMillis());
         JobResult result =
             JobResult.createResult(committed, edits.added(), edits.removed(), roundCount);
         interleaving.recordGroup(committed.version(), readFiles);
         members.forEach(member -> member.outcome().complete(result));
         return edits.added();
       } catch (GroupRefusedException refusal) {
+        context.progress().recordStep();
+        LOG.debug(
+            "Round {} took {} ms, and of its {} batches, the log refused duplicates={} and failures={}",
+            roundCount,
+            roundDuration.toMillis(),
+            members.size(),
+            refusal.getDuplicates().keySet(),
+            refusal.getFailures());
         refusal
             .getDuplicates()
             .forEach((index, original) -> members.get(index).completeAsDuplicate(original));
@@ -192,6 +209,7 @@ final class GroupCommit implements AutoCloseable {
           restartReads(0);
         }
       } catch (CommitConflictException conflict) {
+        context.progress().recordStep();
         LOG.debug(
             "Round {} took {} ms and conflicted, with isHolding={}, isQueued={} and isWaiting={}: {}",
             roundCount,
@@ -315,6 +333,7 @@ final class GroupCommit implements AutoCloseable {
 
   private void restartReads(long minVersion) {
     Transfers.awaitResult(transaction.getAsync().restartReads(minVersion));
+    context.progress().recordStep();
   }
 
   /** An outdated version could reject a batch that is valid, or that has committed. */

@@ -187,6 +187,10 @@ public final class Sequencer implements AutoCloseable {
     }
   }
 
+  boolean hasProgressSince(long sinceNanos) {
+    return context.progress().hasStepSince(sinceNanos);
+  }
+
   boolean isIdle() {
     monitor.enter();
     try {
@@ -306,6 +310,7 @@ public final class Sequencer implements AutoCloseable {
   private PreparedGroup prepareGroup(
       List<WaitingBatch> group, CommitAttempts previous, WorkingMemory.Allocation memory) {
     Transaction transaction = transactions.beginTransaction();
+    context.progress().recordStep();
     GroupCommit commit = new GroupCommit(context, transaction, interleaving, memory, group);
     try {
       commit.completeDuplicates();

@@ -7,4 +7,13 @@ import io.tablelog.sequencer.index.KeyIndex;
 
 /** What the groups of one sequencer share. */
 record SequencerContext(
-    Table table, FileStores fileStores, WriterOptions writerOptions, KeyIndex index) {}
+    Table table,
+    FileStores fileStores,
+    WriterOptions writerOptions,
+    KeyIndex index,
+    ProgressTracker progress) {
+  SequencerContext(
+      Table table, FileStores fileStores, WriterOptions writerOptions, KeyIndex index) {
+    this(table, fileStores, writerOptions, index, new ProgressTracker());
+  }
+}

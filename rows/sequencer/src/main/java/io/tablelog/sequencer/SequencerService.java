@@ -97,6 +97,19 @@ public final class SequencerService {
             new TableKey(request.getTable(), request.getIncarnation()), request.getMember()));
   }
 
+  /**
+   * Returns whether {@code request} is a change batch whose sequencer has finished a step of any
+   * group after {@code sinceNanos}, which is a value of {@link System#nanoTime}.
+   */
+  public boolean hasProgressSince(BatchRequest request, long sinceNanos) {
+    CompletableFuture<Table> loaded =
+        tables.get(new TableKey(request.getTable(), request.getIncarnation()));
+    Table table = loaded == null ? null : loaded.exceptionally(failure -> null).getNow(null);
+    return request.getKind() == BatchRequest.Kind.CHANGES
+        && table != null
+        && SharedSequencers.hasProgressSince(table, sinceNanos);
+  }
+
   private CompletableFuture<BatchResponse> commitBatch(Table table, BatchRequest request) {
     GroupedBatch member = BatchGroups.decodeMember(request.getMember());
     return switch (request.getKind()) {

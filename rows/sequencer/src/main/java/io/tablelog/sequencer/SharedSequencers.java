@@ -45,6 +45,11 @@ final class SharedSequencers {
     }
   }
 
+  static synchronized boolean hasProgressSince(Table table, long sinceNanos) {
+    Sequencer sequencer = SEQUENCERS.get(createKey(table));
+    return sequencer != null && sequencer.hasProgressSince(sinceNanos);
+  }
+
   private static TableKey createKey(Table table) {
     return new TableKey(
         table.getCatalog(), table.getDirectory(), table.getAsync().getIncarnation());

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +36,9 @@ public final class ChildSequencer implements SequencerEndpoint {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
+
+  /** A starting child that uses less within {@link #START_TIMEOUT} is paused or hangs. */
+  private static final Duration MIN_START_CPU_TIME = Duration.ofSeconds(1);
 
   private final Supplier<ProcessBuilder> createBuilder;
   private final String warehouse;
@@ -144,7 +148,7 @@ public final class ChildSequencer implements SequencerEndpoint {
             CHECK_INTERVAL.toMillis(),
             TimeUnit.MILLISECONDS);
     try (BufferedReader output = child.inputReader(UTF_8)) {
-      var unused = started.orTimeout(START_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      scheduleStartCheck(child.toHandle(), started, Duration.ZERO);
       for (String line = output.readLine(); line != null; line = output.readLine()) {
         if (line.startsWith(ADDRESS_PREFIX)) {
           started.complete(
@@ -166,6 +170,22 @@ public final class ChildSequencer implements SequencerEndpoint {
       watchdog.cancel(false);
       child.destroyForcibly();
     }
+  }
+
+  /** A start that only lacks processors goes on, because the next one would be as slow. */
+  private void scheduleStartCheck(
+      ProcessHandle child, CompletableFuture<BatchConnection> started, Duration initialCpuTime) {
+    scheduler.scheduleTask(
+        START_TIMEOUT,
+        () -> {
+          Duration cpuTime = child.info().totalCpuDuration().orElse(Duration.ZERO);
+          if (cpuTime.minus(initialCpuTime).compareTo(MIN_START_CPU_TIME) < 0) {
+            started.completeExceptionally(
+                new TimeoutException("The sequencer did not start within " + START_TIMEOUT));
+          } else if (!started.isDone()) {
+            scheduleStartCheck(child, started, cpuTime);
+          }
+        });
   }
 
   private void checkChild(

@@ -15,9 +15,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Passes batches to a sequencer, and tells their clients why one waits: for a reservation, which
- * extends its timeout, or for the store, which moves it to the next server. The batch stays queued
- * in either case, and a later copy joins it. Thread-safe.
+ * Passes batches to a sequencer, and tells their clients why one waits: for a reservation or a slow
+ * sequencer, which extends its timeout, or for the store, which moves it to the next server. The
+ * batch stays queued in either case, and a later copy joins it. Thread-safe.
  */
 final class PendingBatches implements AutoCloseable {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
@@ -71,7 +71,7 @@ final class PendingBatches implements AutoCloseable {
             .copy();
     scheduleCheck(
         new Call(
-            request.getTable(),
+            request,
             Duration.ofMillis(Integer.toUnsignedLong(request.getDelayReportMs())),
             scheduler.getNanoTime(),
             answer));
@@ -85,7 +85,7 @@ final class PendingBatches implements AutoCloseable {
 
   /** {@code delayReportTime} is zero for a client that takes no report of a delay. */
   private record Call(
-      String table,
+      BatchRequest request,
       Duration delayReportTime,
       long arrivalNanos,
       CompletableFuture<BatchResponse> answer) {}
@@ -100,6 +100,13 @@ final class PendingBatches implements AutoCloseable {
         () -> checkCall(call));
   }
 
+  /** A batch that timed out here would be sent again, and its old copy would cost a round. */
+  private boolean isProgressing(Call call) {
+    return service.hasProgressSince(call.request(), call.arrivalNanos())
+        || SequencerClient.hasReservationDelaySince(
+            catalog, call.request().getTable(), call.arrivalNanos());
+  }
+
   private void checkCall(Call call) {
     if (call.answer().isDone()) {
       return;
@@ -108,7 +115,7 @@ final class PendingBatches implements AutoCloseable {
       call.answer().complete(BatchResponse.newBuilder().setUndecided(OUTAGE).build());
     } else if (!call.delayReportTime().isZero()
         && scheduler.getNanoTime() - call.arrivalNanos() >= call.delayReportTime().toNanos()
-        && SequencerClient.hasReservationDelaySince(catalog, call.table(), call.arrivalNanos())) {
+        && isProgressing(call)) {
       call.answer().complete(BatchResponse.newBuilder().setDelayed(true).build());
     } else {
       storage.startProbing();
