@@ -181,14 +181,22 @@ public final class Cleaner {
     return retention.thenCompose(
         retained -> {
           context.deleter().countExpiredLeases(expiry.join().size());
-          return createEraser(policy)
-              .eraseValues(hasSweptFully, retained.getVersion())
+          return sweepLostCommits()
+              .thenCompose(
+                  unused -> createEraser(policy).eraseValues(hasSweptFully, retained.getVersion()))
               .thenCompose(
                   isDone ->
                       isDone
                           ? completedFuture(context.deleter().createResult(retained.getVersion()))
                           : attemptPass(context, 1));
         });
+  }
+
+  private CompletableFuture<Void> sweepLostCommits() {
+    return hasSweptFully
+        ? LostCommitSweep.sweepLostCommits(
+            context, CleanupSnapshot.of(engine.findState().orElseThrow()))
+        : completedFuture(null);
   }
 
   private Eraser createEraser(RetentionPolicy policy) {

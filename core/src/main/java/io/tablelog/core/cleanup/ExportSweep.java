@@ -41,12 +41,15 @@ record ExportSweep(CleanupContext context, CleanupSnapshot snapshot) {
   }
 
   CompletableFuture<Void> sweepExports(boolean includesDeleteFiles) {
-    TableHeader header = snapshot.state().getHeader();
-    if (header.getExportLeaseTimestampMs() == 0 && header.getExportsCount() == 0) {
+    if (!hasBeenExported(snapshot.state().getHeader())) {
       return completedFuture(null);
     }
     return CleanupContext.runInOrder(Exports.ICEBERG_FORMATS, this::sweepFormat)
         .thenCompose(unused -> includesDeleteFiles ? sweepDeleteFiles() : completedFuture(null));
+  }
+
+  static boolean hasBeenExported(TableHeader header) {
+    return header.getExportLeaseTimestampMs() != 0 || header.getExportsCount() > 0;
   }
 
   private CompletableFuture<Void> sweepFormat(int icebergFormat) {

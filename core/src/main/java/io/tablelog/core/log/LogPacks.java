@@ -7,7 +7,9 @@ import io.tablelog.storage.CreateResult;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StoredObject;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -108,6 +110,44 @@ public final class LogPacks {
                             writeSlot(store, getKey(end), new byte[0], sequence + 1)
                                 .thenApply(isWritten -> !isWritten)))
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Empties the packs from before {@code cutoff} whose log objects are lost, or were replaced. */
+  public static CompletableFuture<Void> clearLostCopies(
+      ObjectStore store, LogReader log, Instant cutoff) {
+    return CompletableFuture.allOf(
+        LongStream.range(0, SLOT_COUNT)
+            .mapToObj(index -> clearIfLost(store, log, getKey(index * OBJECT_COUNT), cutoff))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private static CompletableFuture<Void> clearIfLost(
+      ObjectStore store, LogReader log, String key, Instant cutoff) {
+    return store
+        .getObject(key)
+        .thenCompose(
+            slot -> {
+              byte[] bytes = slot.map(StoredObject::bytes).orElse(new byte[0]);
+              long packEnd = (readTrailer(bytes) + OBJECT_COUNT - 1) / OBJECT_COUNT * OBJECT_COUNT;
+              Optional<LogFile> copy =
+                  packEnd <= 0 ? Optional.empty() : decodeCopy(ByteBuffer.wrap(bytes), packEnd);
+              if (copy.isEmpty()
+                  || !Instant.ofEpochMilli(copy.get().body().getTimestampMs()).isBefore(cutoff)) {
+                return completedFuture(null);
+              }
+              byte[] trailer =
+                  Arrays.copyOfRange(bytes, bytes.length - TRAILER_BYTE_COUNT, bytes.length);
+              return log.findFile(packEnd)
+                  .thenCompose(
+                      stored ->
+                          stored
+                                  .filter(file -> file.checksum() == copy.get().checksum())
+                                  .isPresent()
+                              ? completedFuture(null)
+                              : store
+                                  .replaceIfMatch(key, trailer, slot.orElseThrow().etag())
+                                  .thenAccept(isReplaced -> {}));
+            });
   }
 
   /** Yields true if the slot's trailer is now at least {@code firstSequence}. */

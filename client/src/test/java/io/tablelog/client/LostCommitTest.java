@@ -1,0 +1,85 @@
+package io.tablelog.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.log.LogFile;
+import io.tablelog.core.log.LogHint;
+import io.tablelog.core.runtime.Listings;
+import io.tablelog.storage.ObjectInfo;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.testing.ObjectText;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Cleans a table after the accepted loss of its newest log objects. */
+class LostCommitTest extends DirectModeFixture {
+  private static final String VALUE = "value-of-a-lost-commit";
+
+  @Test
+  void erasesTheObjectsOfLostCommitsAfterTheRetention() {
+    commitFile(table, "kept");
+    long keptSequence = table.getSnapshot().getLogSequence();
+    for (int index = 0; index < 60; index++) {
+      commitFile(table, index < 30 ? "other" : VALUE);
+    }
+    table.writeCheckpoint();
+    long lastSequence = table.getSnapshot().getLogSequence();
+    ObjectStore tableStore = table.getObjectStore();
+    ObjectStore warehouse = catalog.getObjectStore();
+    catalog.close();
+    tableStore.putObject("export/v2/1/0123456789abcdef.avro", VALUE.getBytes(UTF_8)).join();
+    tableStore
+        .deleteObjects(
+            LongStream.rangeClosed(keptSequence + 1, lastSequence + 10)
+                .mapToObj(LogFile::getKey)
+                .toList())
+        .join();
+    LogHint.writeHint(tableStore, keptSequence).join();
+    List<String> lostKeys = findValue(tableStore);
+    assertThat(lostKeys)
+        .anyMatch(key -> key.startsWith("data/"))
+        .anyMatch(key -> key.startsWith("metadata/"))
+        .anyMatch(key -> key.startsWith("log_pack_"));
+
+    try (Catalog reopened = Catalog.builder().setObjectStore(warehouse).build()) {
+      Table remaining = reopened.loadTable(table.getName());
+      commitFile(remaining, "later");
+      CleanupOptions fullSweep = CleanupOptions.DEFAULT.withFullSweep(true);
+      var unusedRetaining = remaining.runCleanup(fullSweep);
+      assertThat(findValue(tableStore)).isEqualTo(lostKeys);
+
+      var unusedExpiring = remaining.runCleanup(fullSweep.withRetention(Duration.ZERO));
+
+      assertThat(findValue(tableStore)).isEmpty();
+      assertThat(remaining.getSnapshot().getFileCount()).isEqualTo(2);
+      assertThat(remaining.verifyTable().problems()).isEmpty();
+    }
+  }
+
+  private static void commitFile(Table table, String tag) {
+    try (Transaction transaction = table.beginTransaction()) {
+      var files = TestFiles.addFiles(transaction, tag, 1);
+      byte[] content = Arrays.copyOf(tag.getBytes(UTF_8), (int) files.get(0).getByteCount());
+      table.getObjectStore().putObject(files.get(0).getPhysicalPath(), content).join();
+      transaction.commitWithoutBatchId();
+    }
+  }
+
+  private static List<String> findValue(ObjectStore store) {
+    List<ObjectInfo> objects = new ArrayList<>();
+    Listings.visitRange(store, "", "", null, objects::addAll).join();
+    return objects.stream()
+        .map(ObjectInfo::key)
+        .filter(
+            key ->
+                ObjectText.decodeObject(store.getObject(key).join().orElseThrow().bytes())
+                    .contains(VALUE))
+        .toList();
+  }
+}
