@@ -25,8 +25,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ public final class Backup implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration PIN_INTERVAL = Duration.ofSeconds(5);
   private static final Duration SWEEP_INTERVAL = Duration.ofHours(12);
+  private static final Duration FORMER_REPLICA_INTERVAL = Duration.ofMinutes(1);
   private static final int MIN_ATTEMPT_COUNT = 3;
 
   private final Catalog source;
@@ -68,6 +70,8 @@ public final class Backup implements AutoCloseable {
   /** The name that this backup follows, or empty if it follows a directory. */
   private String followedName = "";
 
+  private Runnable updateFormerReplicas = () -> {};
+
   Backup(Catalog source, Replica replica) {
     this.source = source;
     this.replica = replica;
@@ -84,6 +88,9 @@ public final class Backup implements AutoCloseable {
     Backup backup = new Backup(source, openReplica(source, tableName, target));
     if (TableNames.isName(tableName)) {
       backup.followedName = TableNames.normalizeName(tableName);
+      backup.updateFormerReplicas =
+          FormerReplicas.findReplicas(source, backup.followedName, target, backup.replica)
+              ::updateReplicas;
     }
     return backup;
   }
@@ -131,8 +138,15 @@ public final class Backup implements AutoCloseable {
   public BackupResult copyChanges() {
     BackupResult result = copyWithPin();
     createSweep().run();
+    updateFormerReplicas.run();
     requireSameTable();
     return result;
+  }
+
+  /** Like {@link #copyChanges}, but writes nothing to the source. */
+  void copyWithoutPin() {
+    var unused = copyToHead();
+    createSweep().run();
   }
 
   /**
@@ -142,7 +156,10 @@ public final class Backup implements AutoCloseable {
    * @param listener receives the result of each copy
    */
   public void copyContinuously(Consumer<BackupResult> listener) {
-    ExecutorService executor = Executors.newSingleThreadExecutor();
+    ScheduledExecutorService executor = Executors.newScheduledThreadPool(2);
+    var unused =
+        executor.scheduleWithFixedDelay(
+            updateFormerReplicas, 0, FORMER_REPLICA_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     CompletableFuture<Void> sweep = CompletableFuture.completedFuture(null);
     try {
       while (true) {

@@ -15,6 +15,7 @@ import io.tablelog.core.log.CorruptLogException;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogHint;
 import io.tablelog.core.log.StoreProbe;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectInfo;
@@ -22,7 +23,9 @@ import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.PrefixedObjectStore;
 import io.tablelog.storage.StoredObject;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +41,7 @@ record Replica(ObjectStore warehouse, String directory) {
   static final String FIRST_OBJECT_KEY = "backup_first_log_object";
 
   private static final String STATE_KEY = "backup_state";
+  private static final int SEARCH_CONCURRENCY = 128;
 
   private static final byte[] GUARD_OBJECT =
       LogFile.encodeBody(
@@ -53,6 +57,27 @@ record Replica(ObjectStore warehouse, String directory) {
   /** Returns the key under which an unpromoted replica stores a log object. */
   static String getLogKey(long sequence) {
     return sequence == 1 ? FIRST_OBJECT_KEY : LogFile.getKey(sequence);
+  }
+
+  /**
+   * Returns the replicas in {@code catalog} whose last copy had {@code name}, also promoted ones.
+   */
+  static Map<Replica, ReplicaState> findByName(Catalog catalog, String name) {
+    List<Replica> candidates =
+        awaitResult(catalog.getAsync().listTableDirectories()).stream()
+            .map(directory -> new Replica(catalog.getObjectStore(), directory))
+            .toList();
+    List<Optional<ReplicaState>> states =
+        awaitResult(Futures.mapConcurrently(candidates, SEARCH_CONCURRENCY, Replica::fetchState));
+    Map<Replica, ReplicaState> matches = new LinkedHashMap<>();
+    for (int index = 0; index < candidates.size(); index++) {
+      Replica candidate = candidates.get(index);
+      states
+          .get(index)
+          .filter(state -> state.getTableName().equals(name))
+          .ifPresent(state -> matches.put(candidate, state));
+    }
+    return matches;
   }
 
   ObjectStore getStore() {

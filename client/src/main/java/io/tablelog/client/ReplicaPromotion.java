@@ -31,10 +31,12 @@ import io.tablelog.core.state.StateTransition;
 import io.tablelog.core.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Makes the replica that a {@link Backup} has written a table of its own, with a new {@linkplain
@@ -65,24 +67,12 @@ public final class ReplicaPromotion {
   public static ReplicaPromotion findReplica(Catalog catalog, String tableName) {
     Optional<String> reference = TableNames.parseDirectoryReference(tableName);
     String name = reference.isPresent() ? "" : TableNames.normalizeName(tableName);
-    List<Replica> candidates =
-        reference
-            .map(List::of)
-            .orElseGet(() -> awaitResult(catalog.getAsync().listTableDirectories()))
-            .stream()
-            .map(directory -> new Replica(catalog.getObjectStore(), directory))
-            .toList();
-    List<Optional<ReplicaState>> states =
-        awaitResult(Futures.mapConcurrently(candidates, CONCURRENCY, Replica::fetchState));
-    List<Replica> matches = new ArrayList<>();
-    for (int index = 0; index < candidates.size(); index++) {
-      if (states
-          .get(index)
-          .filter(state -> name.isEmpty() || state.getTableName().equals(name))
-          .isPresent()) {
-        matches.add(candidates.get(index));
-      }
-    }
+    List<Replica> matches =
+        reference.isPresent()
+            ? Stream.of(new Replica(catalog.getObjectStore(), reference.get()))
+                .filter(replica -> replica.findState().isPresent())
+                .toList()
+            : selectHolders(Replica.findByName(catalog, name));
     if (matches.isEmpty()) {
       throw new TableNotFoundException(
           "%s has no replica of table %s"
@@ -94,6 +84,31 @@ public final class ReplicaPromotion {
         name,
         matches.stream().map(match -> TableNames.referToDirectory(match.directory())).toList());
     return new ReplicaPromotion(catalog, matches.get(0), name);
+  }
+
+  /** Omits the dropped tables that have released the name, unless all have. */
+  private static List<Replica> selectHolders(Map<Replica, ReplicaState> namesakes) {
+    List<Replica> all = List.copyOf(namesakes.keySet());
+    if (all.size() <= 1) {
+      return all;
+    }
+    List<Replica> holders =
+        namesakes.entrySet().stream()
+            .filter(entry -> !hasReleasedName(entry.getKey(), entry.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    return holders.isEmpty() ? all : holders;
+  }
+
+  private static boolean hasReleasedName(Replica replica, ReplicaState state) {
+    return state.getPublishedSequence() > 0
+        && state.getPromotionId().isEmpty()
+        && readPublishedNaming(replica, state).getIsReleased();
+  }
+
+  private static TableNaming readPublishedNaming(Replica replica, ReplicaState state) {
+    TableState published = replica.runWithEngine(state, (engine, engines) -> engine.confirmHead());
+    return TableNames.resolveNaming(replica.directory(), published.getHeader().getNaming());
   }
 
   /** Returns the location of the warehouse from which the last copy came. */
@@ -195,9 +210,7 @@ public final class ReplicaPromotion {
   }
 
   private void claimPublishedName(ReplicaState state) {
-    TableState published = replica.runWithEngine(state, (engine, engines) -> engine.confirmHead());
-    TableNaming naming =
-        TableNames.resolveNaming(replica.directory(), published.getHeader().getNaming());
+    TableNaming naming = readPublishedNaming(replica, state);
     requireRights(naming.getName());
     claimName(naming);
   }

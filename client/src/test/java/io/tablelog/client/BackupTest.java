@@ -45,6 +45,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class BackupTest extends DirectModeFixture {
@@ -715,6 +717,29 @@ class BackupTest extends DirectModeFixture {
     copyTable("t", targetStore);
 
     assertThat(forcePromotion("t").getSnapshot().getFileCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void updatesTheReplicaOfTheTableThatARenameHasReplaced(boolean isDropped) {
+    appendBatch(table, 0, "secret", 1);
+    copyTable();
+    Table successor = catalog.createTable("successor", table.getDefinition());
+    appendBatch(successor, 0, "a", 3);
+    if (isDropped) {
+      catalog.dropTable("tags");
+    } else {
+      removeFiles(table, "secret");
+      catalog.renameTable("tags", "former");
+    }
+    catalog.renameTable("successor", "tags");
+    var unused = catalog.cleanupTable("tags/", PURGE);
+    assertThat(findValue("secret")).isNotEmpty();
+
+    copyTable();
+
+    assertThat(findValue("secret")).isEmpty();
+    assertThat(forcePromotion().getSnapshot().getFileCount()).isEqualTo(3);
   }
 
   @Test
