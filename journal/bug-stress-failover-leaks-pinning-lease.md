@@ -1,13 +1,14 @@
 # A failover opened a lease twice
 
-Still open in three cases, each of which needs a committer that lacks the first opening in its cached log objects. The extra lease then lasts until it expires.
-The table has format version 1, and the client still waits; the client's clock is ahead by more than the gap to those objects; or the repetition without a timestamp is itself delayed.
+Still open for a copy that is delayed past the committer's cached log objects, if the client's clock is ahead by more than the gap to those objects, or after four such delays of one request.
+The extra lease then lasts until it expires.
 
 - **Found by** model-made directed tests of 9b1592aa.
 - **Symptom.** After a lost response, a lease whose id no client knew pinned a version and blocked `purge`.
 - **Cause.** Each copy of the request opened a lease.
 - **Fix.** The request carries a random `request_id`, which is logged in the holder, or in format version 1 in the record. A committer looks for it in the open leases and in its last 256 cached log objects. It answers a copy with that lease, or refuses it if the lease has closed; a client that still waits then sends a new request. Earlier releases replay both forms with the same digest.
 - **Second fix.** In 6a28fa52, a copy that was delayed past a checkpoint or those objects still opened a lease. The request now carries the time of its first send, and a committer whose search does not reach that time refuses it. Only a client that still waits repeats it, with the same id and no timestamp.
-- **Options that were not built.** A log sequence as the bound needs no clock, but an idle handle of a busy table knows no recent one, so most of its transactions would start with a refusal. Ids in `TableHeader` make the `verify` of 6a28fa52 report damage. Ids in the checkpoint manifest would still need a bound.
+- **Third fix.** The refusal names the committer's head, and the repetition is bounded by that sequence, three times at most, so that an overload starves no opening. In format version 1, the owner of a transaction's lease holds the request id, which every release replays as text.
+- **Options that were not built.** A log sequence as the first bound needs no clock, but an idle handle of a busy table knows no recent one, so most of its transactions would start with a refusal. Ids in `TableHeader` make the `verify` of 6a28fa52 report damage. Ids in the checkpoint manifest would still need a bound.
 - **Cost.** 9 bytes for each lease, and a scan of those objects for each log object that opens a lease.
-- **Test.** `LeaseExpiryTest.opensOneLeaseForAllCopiesOfARequest`, `LeaseOpeningTest`, and the seeded bugs `lease-opened-for-each-copy`, `lease-opened-for-late-copy` and `lease-opened-for-unsearched-copy`
+- **Test.** `LeaseExpiryTest.opensOneLeaseForAllCopiesOfARequest`, `LeaseOpeningTest`, and the seeded bugs `lease-opened-for-each-copy`, `lease-opened-for-late-copy`, `lease-opened-for-late-repetition`, `lease-opened-twice-in-version-1` and `lease-opened-for-unsearched-copy`

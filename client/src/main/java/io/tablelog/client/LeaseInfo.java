@@ -87,7 +87,7 @@ public record LeaseInfo(
     Optional<ReservedRows> reservation = decodeReservation(lease.getReservation());
     return new LeaseInfo(
         lease.getId(),
-        lease.getOwner(),
+        LeaseHolders.describeOwner(lease),
         Enums.getIfPresent(Kind.class, holder.getKind().name()).or(Kind.UNKNOWN),
         holder.getPrincipal(),
         holder.getWriterId(),

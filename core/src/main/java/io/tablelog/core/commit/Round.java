@@ -429,13 +429,16 @@ final class Round {
         return new Decision.AcceptedControlRecord(earlierId);
       }
     }
-    if (request.hasFirstSentTimestampMs()
-        && !recentOpenings.get().hasAllOpeningsAfter(request.getFirstSentTimestampMs())) {
+    if ((request.hasFirstSentTimestampMs() || request.hasResentAfterSequence())
+        && !recentOpenings.get().hasAllOpeningsSince(request)) {
       return Decision.refuseCommit(
           Refusals.createRefusal(
-              Refusal.Reason.OPENING_TOO_OLD,
-              "Another copy of the request may have opened a lease since firstSentTimestampMs=%d",
-              request.getFirstSentTimestampMs()));
+                  Refusal.Reason.OPENING_TOO_OLD,
+                  "Another copy of requestId=%d may have opened a lease that has closed",
+                  holder.getRequestId())
+              .toBuilder()
+              .setHeadSequence(state.getSequence())
+              .build());
     }
 
     OpenLease logged =

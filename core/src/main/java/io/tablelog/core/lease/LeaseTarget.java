@@ -9,6 +9,7 @@ import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.message.Accepted;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.Refusal;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.TableService;
@@ -24,6 +25,9 @@ import java.util.concurrent.CompletableFuture;
  */
 public record LeaseTarget(
     Scheduler scheduler, TableService service, String table, long incarnation) {
+  /** An overload that delays every request beyond the committer's search must not starve them. */
+  private static final int MAX_BOUNDED_REPETITION_COUNT = 3;
+
   /** Renews a lease. */
   public CompletableFuture<Void> renewLease(RenewLease renewal) {
     return commitRecord(LogRecord.newBuilder().setRenewLease(renewal)).thenAccept(unused -> {});
@@ -44,10 +48,11 @@ public record LeaseTarget(
         CommitRequest.newBuilder()
             .setRecord(LogRecord.newBuilder().setOpenLease(lease))
             .setLeaseHolder(holder)
-            .setFirstSentTimestampMs(scheduler.getWallTime().toEpochMilli()));
+            .setFirstSentTimestampMs(scheduler.getWallTime().toEpochMilli()),
+        /* refusalCount= */ 0);
   }
 
-  private CompletableFuture<Accepted> sendOpening(CommitRequest.Builder request) {
+  private CompletableFuture<Accepted> sendOpening(CommitRequest.Builder request, int refusalCount) {
     return Futures.recoverFailure(
         sendRequest(request),
         RefusalException.class,
@@ -60,11 +65,21 @@ public record LeaseTarget(
                       request.getLeaseHolder().toBuilder()
                           .setRequestId(scheduler.nextRandomLong())
                           .build());
-              // The id stays, because another copy may land. With a slow clock, a new timestamp
-              // would be refused again.
-              case OPENING_TOO_OLD -> sendOpening(request.clearFirstSentTimestampMs());
+              // The id stays, because another copy may land.
+              case OPENING_TOO_OLD ->
+                  sendOpening(
+                      replaceBound(request, refused.getRefusal(), refusalCount), refusalCount + 1);
               default -> CompletableFuture.failedFuture(refused);
             });
+  }
+
+  /** With a slow clock, a new timestamp would be refused again. */
+  private static CommitRequest.Builder replaceBound(
+      CommitRequest.Builder request, Refusal refusal, int refusalCount) {
+    request.clearFirstSentTimestampMs().clearResentAfterSequence();
+    return refusal.hasHeadSequence() && refusalCount < MAX_BOUNDED_REPETITION_COUNT
+        ? request.setResentAfterSequence(refusal.getHeadSequence())
+        : request;
   }
 
   CompletableFuture<Accepted> commitRecord(LogRecord.Builder record) {

@@ -13,6 +13,7 @@ import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.log.TableFormats;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.util.HexFormat;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,7 +34,29 @@ public final class LeaseHolders {
       Pattern.compile(
           " \\[(?:principal (?<principal>(?:[\\w.*+-]|%[0-9A-F]{2})++)|token (?<token>[0-9a-f]{12}))]\\z");
 
+  /** Precedes the suffix in the owner of a transaction's lease. */
+  private static final Pattern REQUEST_TAG = Pattern.compile(" \\[request ([0-9a-f]{16})]");
+
   private LeaseHolders() {}
+
+  /** Returns the id of the request that opened {@code lease}, or 0 if the state lacks it. */
+  public static long getRequestId(Lease lease) {
+    if (lease.hasHolder() || !lease.hasPinnedVersion()) {
+      return lease.getHolder().getRequestId();
+    }
+    return REQUEST_TAG
+        .matcher(lease.getOwner())
+        .results()
+        .map(tag -> HexFormat.fromHexDigitsToLong(tag.group(1)))
+        .reduce(0L, (earlier, later) -> later);
+  }
+
+  /** Returns the owner of {@code lease} without the id of its request. */
+  public static String describeOwner(Lease lease) {
+    return lease.hasHolder()
+        ? lease.getOwner()
+        : REQUEST_TAG.matcher(lease.getOwner()).replaceAll("");
+  }
 
   /** Returns what is known about the holder of {@code lease}. */
   public static LeaseHolder getHolder(Lease lease) {
@@ -53,7 +76,11 @@ public final class LeaseHolders {
       OpenLease lease, LeaseHolder holder, TableFormat format) {
     LogRecord.Builder record = LogRecord.newBuilder();
     if (TableFormats.getVersion(format) == 1) {
-      record.setOpenLease(lease.toBuilder().setOwner(formatOwner(lease.getOwner(), holder)));
+      String tag =
+          holder.getKind() == LeaseHolder.Kind.TRANSACTION && holder.getRequestId() != 0
+              ? " [request " + HexFormat.of().toHexDigits(holder.getRequestId()) + "]"
+              : "";
+      record.setOpenLease(lease.toBuilder().setOwner(formatOwner(lease.getOwner() + tag, holder)));
     } else {
       record.setOpenTypedLease(OpenTypedLease.newBuilder().setLease(lease).setHolder(holder));
     }

@@ -21,6 +21,9 @@ import org.junit.jupiter.api.Test;
 class LeaseOpeningTest extends ScenarioTest {
   private CommitRequest lastRequest = CommitRequest.getDefaultInstance();
 
+  /** The clock error of the next lease's holder. */
+  private Duration clockOffset = Duration.ZERO;
+
   @Override
   Cluster.Client startCreator() {
     return cluster.startOldClient("creator", false);
@@ -88,12 +91,36 @@ class LeaseOpeningTest extends ScenarioTest {
   }
 
   @Test
-  void findsTheOpenLeaseOfALostResponseInACheckpointOfFormatVersion1() throws Exception {
+  void findsTheOpenLeaseOfALostResponseInACheckpointOfFormatVersion1() {
     openLeaseAcrossCheckpoint(/* commitsFirstCopy= */ true);
+
+    assertThat(model.protection.countOpenLeases()).isOne();
+  }
+
+  @Test
+  void opensNoLeaseForALateCopyOfARepetition() {
+    openAndReleaseLease();
+    loop.awaitResult(startClient().getEngine().writeCheckpoint());
+    clockOffset = Duration.ofMinutes(-1);
+    CommitRequest repetition = openAndReleaseLease();
+    assertThat(repetition.hasFirstSentTimestampMs()).isFalse();
+    loop.awaitResult(startClient().getEngine().writeCheckpoint());
+
+    assertRefusal(startClient(), repetition);
+  }
+
+  @Test
+  void opensNoLeaseForALateCopyFromAClientWithAFastClock() throws Exception {
+    clockOffset = Duration.ofMinutes(1);
+    CommitRequest copy = openAndReleaseLease();
+    loop.awaitResult(startClient().getEngine().writeCheckpoint());
+
+    loop.awaitResult(startClient().service().submitCommit(copy));
 
     KnownBugs.expectFailure(
         "stress-failover-leaks-pinning-lease",
-        () -> assertThat(model.protection.countOpenLeases()).isOne());
+        "expected: 0L? but was: 1",
+        () -> assertThat(model.protection.countOpenLeases()).isZero());
   }
 
   private void assertRefusal(Cluster.Client committer, CommitRequest copy) {
@@ -125,6 +152,8 @@ class LeaseOpeningTest extends ScenarioTest {
   /** Opens a lease from a new process, whose requests wait for {@code delivery}. */
   private CompletableFuture<HeldLease> startOpening(CompletableFuture<Void> delivery) {
     Cluster.Client client = startClient();
+    Cluster.Client holder = startClient();
+    holder.node().clockOffset = clockOffset;
     TableService delayed =
         new TableService() {
           @Override
@@ -138,7 +167,7 @@ class LeaseOpeningTest extends ScenarioTest {
         };
     return new LeaseManager("test", LeaseHolder.getDefaultInstance())
         .openLease(
-            new LeaseTarget(client.node(), delayed, Cluster.TABLE, 0),
+            new LeaseTarget(holder.node(), delayed, Cluster.TABLE, 0),
             HeldLease.Kind.TRANSACTION,
             Duration.ofMinutes(10));
   }
