@@ -150,14 +150,21 @@ public final class TableIdentity {
     }
   }
 
+  /**
+   * Returns whether {@code version} of the table is no later than the end of {@code tableId}.
+   *
+   * @throws ResumeRefusedException if the id is another table's
+   */
+  public boolean hasVersionOf(String tableId, long version) {
+    return tableId.equals(getId()) || version <= requireFormer(tableId).getLastVersion();
+  }
+
   /** Throws unless the table continues {@code version} of {@code tableId}. */
   void checkReaderState(String tableId, long version) {
-    long lastVersion =
-        tableId.equals(getId()) ? Long.MAX_VALUE : requireFormer(tableId).getLastVersion();
-    if (version > lastVersion) {
+    if (!hasVersionOf(tableId, version)) {
       throw new ResumeRefusedException(
           "The stream has read version %d, but table %s has the commits of its former identity only up to version %d. Resume from an earlier state, or discard the stream's output and start it again"
-              .formatted(version, session.getName(), lastVersion));
+              .formatted(version, session.getName(), requireFormer(tableId).getLastVersion()));
     }
   }
 

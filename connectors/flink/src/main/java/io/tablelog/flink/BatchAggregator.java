@@ -47,8 +47,8 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
   /** The empty state that records an {@link InputChaining}. */
   private final @Nullable String chainingStateName;
 
-  /** Whether the job may only resume, because the table that it would create has commits. */
-  private final boolean requiresState;
+  /** Why the job may only resume from state, or null. */
+  private final @Nullable String startRefusal;
 
   private final CutOverCheck cutOverCheck;
 
@@ -66,9 +66,9 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
       boolean hasPeriodicCheckpoints,
       @Nullable String defaultWriterId,
       @Nullable String chainingStateName,
-      boolean requiresState,
+      @Nullable String startRefusal,
       CutOverCheck cutOverCheck) {
-    this.requiresState = requiresState;
+    this.startRefusal = startRefusal;
     this.cutOverCheck = cutOverCheck;
     this.settings = settings;
     this.sinkId = sinkId;
@@ -91,10 +91,8 @@ final class BatchAggregator extends AbstractStreamOperator<CommittableMessage<Pe
             .withWriterOperator(writerOperatorId);
     recovery = new StateRecovery(client.table(), settings, runId);
     SinkState previous = Iterables.getOnlyElement(getStoredState().get(), null);
-    if (previous == null && requiresState) {
-      throw JobFailures.createPermanentFailure(
-          "CREATE TABLE IF NOT EXISTS AS SELECT found that %s already has commits, and wrote nothing. Resume the job from its latest checkpoint or savepoint, or add rows with INSERT"
-              .formatted(settings.connection()));
+    if (previous == null && startRefusal != null) {
+      throw JobFailures.createPermanentFailure(startRefusal);
     }
     if (previous == null) {
       cutOverCheck.checkRestoredCheckpoint(client.table().getSnapshot());

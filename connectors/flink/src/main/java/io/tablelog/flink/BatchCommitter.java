@@ -84,7 +84,14 @@ final class BatchCommitter implements Committer<PendingBatch> {
         continue;
       }
       PendingBatch batch = request.getCommittable();
-      new StateRecovery(loadTable(), settings, submissionId).checkTableId(batch.tableId());
+      StateRecovery recovery = new StateRecovery(loadTable(), settings, submissionId);
+      if (recovery.precedesPromotion(batch.tableId())) {
+        if (!batch.content().files().isEmpty()) {
+          recovery.checkPromotionKept(batch.tableId(), batch.id());
+        }
+        request.signalAlreadyCommitted();
+        continue;
+      }
       try {
         if (batch.isFence()) {
           commitFence(batch);

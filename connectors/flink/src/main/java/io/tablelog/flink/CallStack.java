@@ -19,6 +19,16 @@ final class CallStack {
                 && frame.getDescriptor().contains("/ReplaceTableAsOperation;"));
   }
 
+  /** Returns false for a compiled plan, an explanation and the Table API, which only insert. */
+  static boolean isExecutingSqlStatement() {
+    return hasFrame(
+            frame ->
+                frame.getClassName().endsWith(".TableEnvironmentImpl")
+                    && frame.getMethodName().equals("executeInternal")
+                    && frame.getDescriptor().startsWith("(Ljava/util/List;)"))
+        && !hasFrame(frame -> frame.getClassName().endsWith(".TablePipelineImpl"));
+  }
+
   /** Returns whether Flink is looking up the target of a {@code CREATE TABLE AS SELECT}. */
   static boolean isResolvingCreatedTable() {
     return hasFrame(frame -> frame.getClassName().endsWith(".CreateTableASOperation"));

@@ -72,14 +72,43 @@ record ChangeCommit(
             .map(last -> PreviousBatch.of(last.batch()))
             .orElse(PreviousBatch.NONE);
     TableDefinition current = table.getSnapshot().getDefinition();
-    Function<DataFile, ChangeBatch> readChanges =
-        chunk -> ChangeBatchParts.omitDroppedFields(readChunk(chunk), current);
+    ChangeBatch first = readChunk(chunks.get(0));
+    FormerKey key = new FormerKey(table, ChangeBatchParts.getPrimaryKey(first));
+    try {
+      TableDefinition keyed = key.restoreKey(current);
+      return applyChunks(
+          chunks,
+          chunk ->
+              ChangeBatchParts.omitDroppedFields(
+                  chunk.equals(chunks.get(0)) ? first : readChunk(chunk), keyed),
+          key,
+          id,
+          previous);
+    } catch (IllegalArgumentException refusal) {
+      if (key.isDeclaredIn(table.getDefinition())) {
+        throw refusal;
+      }
+      throw new IllegalArgumentException(
+          "The table's primary key or sequence column differs from that of the batch. %s. Declare its key again, and resume the job"
+              .formatted(refusal.getMessage()),
+          refusal);
+    }
+  }
+
+  private Committed applyChunks(
+      List<DataFile> chunks,
+      Function<DataFile, ChangeBatch> readChanges,
+      FormerKey key,
+      BatchId id,
+      PreviousBatch previous) {
     long byteCount =
         chunks.stream()
             .mapToLong(
                 chunk -> estimateHeapByteCount(chunk.getByteCount(), chunk.getLiveRowCount()))
             .sum();
-    if (byteCount <= shardByteCount && validator.reads().isEmpty()) {
+    if (byteCount <= shardByteCount
+        && validator.reads().isEmpty()
+        && key.isDeclaredIn(table.getDefinition())) {
       ChangeBatch changes =
           ChangeBatchParts.concatBatches(
               Transfers.runOnThreads(chunks, READ_THREAD_COUNT, readChanges));
@@ -98,9 +127,13 @@ record ChangeCommit(
                 Math.toIntExact(byteCount / shardByteCount + 1))) {
       chunks.forEach(chunk -> shards.addChanges(readChanges.apply(chunk)));
       try (Transaction transaction = table.beginTransaction()) {
-        Runnable validateReads = () -> validator.validateReads(transaction, id);
+        Runnable validateReads =
+            () -> {
+              validator.validateReads(transaction, id);
+              key.validateRows(transaction, id);
+            };
         validateReads.run();
-        return new ShardedCommit(table, transaction, shards)
+        return new ShardedCommit(table, transaction, shards, key::restoreKey)
             .commitBatch(id, previous, validateReads);
       }
     }

@@ -6,14 +6,13 @@ import io.tablelog.core.schema.TableDefinition;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.ChainingStrategy;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
-import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
-import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 import org.apache.flink.streaming.api.transformations.PhysicalTransformation;
 import org.apache.flink.streaming.api.transformations.SideOutputTransformation;
@@ -85,15 +84,11 @@ abstract class ChangeOperator<T> extends AbstractStreamOperator<Row>
 
   /** Flink replaces the default parallelism of a sink's operators with that of the sink. */
   static void restoreParallelism(JobInput input) {
-    input
-        .streamNodes()
-        .filter(
-            node ->
-                node instanceof OneInputTransformation<?, ?> transformation
-                    && transformation.getOperatorFactory()
-                        instanceof SimpleOperatorFactory<?> factory
-                    && factory.getOperator() instanceof ChangeOperator)
-        .forEach(ChangeOperator::copyInputParallelism);
+    streamOperators(input).forEach(ChangeOperator::copyInputParallelism);
+  }
+
+  static Stream<Transformation<?>> streamOperators(JobInput input) {
+    return input.streamNodes().filter(node -> JobInput.hasOperator(node, ChangeOperator.class));
   }
 
   private static void copyInputParallelism(Transformation<?> operator) {

@@ -44,9 +44,8 @@ final class ChangeWriter implements BatchWriter {
    *
    * @param defersDeletes whether a {@code DELETE} is an update if its key returns. Flink SQL
    *     encodes some updates so, and they must keep the columns that the statement does not name.
-   * @param checksKeyOrigins whether to apply {@link KeyOrigins}
    */
-  record Mode(boolean defersDeletes, boolean checksKeyOrigins) {}
+  record Mode(boolean defersDeletes, KeyOrigins.Check orderCheck) {}
 
   /**
    * A change that deletes its key unless an update follows.
@@ -90,7 +89,10 @@ final class ChangeWriter implements BatchWriter {
     this.columns = definition.getSchema().getFields();
     this.keyIndexes = ChangeRouter.listKeyIndexes(definition);
     this.defersDeletes = mode.defersDeletes();
-    this.keyOrigins = mode.checksKeyOrigins() ? new KeyOrigins(definition) : null;
+    this.keyOrigins =
+        mode.orderCheck() == KeyOrigins.Check.NONE
+            ? null
+            : new KeyOrigins(definition, mode.orderCheck());
     this.sequenceIndex =
         definition
             .findPrimaryKey()

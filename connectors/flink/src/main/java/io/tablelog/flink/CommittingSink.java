@@ -45,8 +45,10 @@ final class CommittingSink extends TablelogSink
    *
    * @param defersDeletes as in {@link ChangeWriter.Mode}
    * @param fillsOnlyNewTable whether it is a {@code CREATE TABLE IF NOT EXISTS AS SELECT}
+   * @param mayReplaceTable whether it may be a {@code REPLACE TABLE} that has dropped no row
    */
-  record Statement(boolean defersDeletes, boolean fillsOnlyNewTable) implements Serializable {}
+  record Statement(boolean defersDeletes, boolean fillsOnlyNewTable, boolean mayReplaceTable)
+      implements Serializable {}
 
   private final boolean receivesBatches;
   private final Statement statement;
@@ -59,14 +61,18 @@ final class CommittingSink extends TablelogSink
   private SinkSettings settings;
   private boolean isBatchMode;
   private boolean hasPeriodicCheckpoints;
-  private boolean checksKeyOrigins;
+  private KeyOrigins.Check orderCheck = KeyOrigins.Check.NONE;
   private ImmutableList<TargetRead> targetReads = ImmutableList.of();
 
   /** Creates a sink of the DataStream API. */
   CommittingSink(SinkSettings settings) {
     this.settings = settings;
     this.receivesBatches = false;
-    this.statement = new Statement(/* defersDeletes= */ false, /* fillsOnlyNewTable= */ false);
+    this.statement =
+        new Statement(
+            /* defersDeletes= */ false,
+            /* fillsOnlyNewTable= */ false,
+            /* mayReplaceTable= */ false);
     this.chainingStateName = null;
     this.writerIds = JobWriterIds.getForNextJob();
   }
@@ -120,7 +126,7 @@ final class CommittingSink extends TablelogSink
       return BatchWriter.createAppendFactory(settings.definition(), (files, row) -> {});
     }
     if (settings.upserts()) {
-      var mode = new ChangeWriter.Mode(statement.defersDeletes(), checksKeyOrigins);
+      var mode = new ChangeWriter.Mode(statement.defersDeletes(), orderCheck);
       return (store, allocatePath, rowListener) ->
           new ChangeWriter(settings.definition(), mode, store, allocatePath, rowListener);
     }
@@ -158,6 +164,8 @@ final class CommittingSink extends TablelogSink
         !isBatchMode
             && results.getExecutionEnvironment().getCheckpointConfig().isCheckpointingEnabled();
     inspectInput(results);
+    String startRefusal = findStartRefusal();
+    checkArgument(startRefusal == null || hasPeriodicCheckpoints, "%s", startRefusal);
     if (!hasPeriodicCheckpoints && settings.writerId() == null) {
       // The table would take this run's random writer id for a name that a rerun repeats.
       TableProperties.checkBatchIdOptional(
@@ -184,11 +192,23 @@ final class CommittingSink extends TablelogSink
                 hasPeriodicCheckpoints,
                 assignDefaultWriterId(results),
                 chainingStateName,
-                /* requiresState= */ findsExistingTable() && hasPeriodicCheckpoints,
+                startRefusal,
                 CutOverCheck.of(results.getExecutionEnvironment().getConfiguration())))
         .uid("tablelog-batch")
         .forceNonParallel()
         .global();
+  }
+
+  /** Only its tasks know whether a job with checkpoints has state, as after a failover. */
+  private @Nullable String findStartRefusal() {
+    if (findsExistingTable() && hasPeriodicCheckpoints) {
+      return "CREATE TABLE IF NOT EXISTS AS SELECT found that %s already has commits, and wrote nothing. Resume the job from its latest checkpoint or savepoint, or add rows with INSERT"
+          .formatted(settings.connection());
+    }
+    return statement.mayReplaceTable() && settings.hasCommits()
+        ? "For a declaration in another catalog, Flink passes REPLACE TABLE to the sink like an INSERT, which would keep the rows of %s. If the statement is an INSERT, use CREATE TEMPORARY TABLE or a column list, or set the option assume-insert. To replace the table, use the Tablelog catalog"
+            .formatted(settings.connection())
+        : null;
   }
 
   private void inspectInput(DataStream<?> results) {
@@ -198,10 +218,7 @@ final class CommittingSink extends TablelogSink
       SubmissionChecks.checkSequenceColumn(input, settings);
     } else if (settings.upserts() && !receivesBatches) {
       SubmissionChecks.checkChangelogOrder(results, settings);
-      // In batch mode, Flink may rebalance between any operators that are not chained.
-      checksKeyOrigins =
-          input.rebalancesOutput()
-              || (isBatchMode && !results.getExecutionEnvironment().isChainingEnabled());
+      orderCheck = SubmissionChecks.selectOrderCheck(results, settings);
     }
     if (settings.upserts() || input.hasTableChangelog()) {
       // An unaligned barrier could separate the old rows of an update or a commit from its new

@@ -3,10 +3,12 @@ package io.tablelog.flink;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.operators.InputFormatOperatorFactory;
+import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
 import org.apache.flink.streaming.api.transformations.LegacySourceTransformation;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
@@ -16,7 +18,9 @@ import org.apache.flink.streaming.api.transformations.SourceTransformation;
 import org.apache.flink.streaming.api.transformations.TwoInputTransformation;
 import org.apache.flink.streaming.api.transformations.UnionTransformation;
 import org.apache.flink.streaming.api.transformations.WithBoundedness;
+import org.apache.flink.streaming.runtime.operators.windowing.WindowOperator;
 import org.apache.flink.streaming.runtime.partitioner.CustomPartitionerWrapper;
+import org.apache.flink.streaming.runtime.partitioner.ForwardPartitioner;
 import org.apache.flink.streaming.runtime.partitioner.KeyGroupStreamPartitioner;
 import org.apache.flink.streaming.runtime.partitioner.RebalancePartitioner;
 import org.apache.flink.streaming.runtime.partitioner.RescalePartitioner;
@@ -86,11 +90,62 @@ record JobInput(Transformation<?> output) {
         .anyMatch(node -> new JobInput(node).hasTableChangelog());
   }
 
-  private static boolean isKeyedOperator(Transformation<?> node) {
+  /** Returns whether one subtask can get rows of one key that a rebalance has separated. */
+  boolean mergesRebalancedRows() {
+    return streamNodesAfterAggregations()
+        .flatMap(JobInput::streamRedistributedInputs)
+        .flatMap(input -> new JobInput(input).streamNodesAfterAggregations())
+        .flatMap(JobInput::streamRebalancedInputs)
+        .findAny()
+        .isPresent();
+  }
+
+  /** Returns whether a keyed operator may only pass its rows on. */
+  boolean hasKeyedOperatorAfterAggregations() {
+    return streamNodesAfterAggregations().anyMatch(JobInput::isKeyedOperator);
+  }
+
+  /** An aggregation emits the results of a key in their order, whatever that of its input. */
+  private Stream<Transformation<?>> streamNodesAfterAggregations() {
+    return Streams.stream(
+            Traverser.<Transformation<?>>forGraph(
+                    node -> isAggregation(node) ? List.of() : node.getInputs())
+                .breadthFirst(output))
+        .filter(node -> !isAggregation(node));
+  }
+
+  /** Includes the keyed operators of Flink's planner. */
+  private static boolean isAggregation(Transformation<?> node) {
     return node instanceof ReduceTransformation
-        || (node instanceof OneInputTransformation<?, ?> one && one.getStateKeySelector() != null)
-        || (node instanceof TwoInputTransformation<?, ?, ?> two
-            && two.getStateKeySelector1() != null);
+        || hasOperator(node, WindowOperator.class)
+        // Flink 1.20 has no such factory.
+        || (node instanceof OneInputTransformation<?, ?> one
+            && one.getOperatorFactory()
+                .getClass()
+                .getSimpleName()
+                .endsWith("WindowOperatorFactory"))
+        || findKeySelector(node)
+            .filter(selector -> selector.getClass().getName().startsWith("org.apache.flink.table."))
+            .isPresent();
+  }
+
+  static boolean hasOperator(Transformation<?> node, Class<?> operatorClass) {
+    return node instanceof OneInputTransformation<?, ?> transformation
+        && transformation.getOperatorFactory() instanceof SimpleOperatorFactory<?> factory
+        && operatorClass.isInstance(factory.getOperator());
+  }
+
+  private static boolean isKeyedOperator(Transformation<?> node) {
+    return node instanceof ReduceTransformation || findKeySelector(node).isPresent();
+  }
+
+  private static Optional<Object> findKeySelector(Transformation<?> node) {
+    if (node instanceof OneInputTransformation<?, ?> one) {
+      return Optional.ofNullable(one.getStateKeySelector());
+    }
+    return node instanceof TwoInputTransformation<?, ?, ?> two
+        ? Optional.ofNullable(two.getStateKeySelector1())
+        : Optional.empty();
   }
 
   /** Returns whether any rows are rebalanced after their last exchange by key. */
@@ -120,7 +175,17 @@ record JobInput(Transformation<?> output) {
           ? node.getInputs().stream()
           : Stream.empty();
     }
-    return node instanceof PhysicalTransformation && node.getParallelism() != 1
+    return node.getParallelism() == 1 ? Stream.empty() : streamRedistributedInputs(node);
+  }
+
+  /** Returns the inputs that {@code node} reads through any other exchange than a forward one. */
+  private static Stream<Transformation<?>> streamRedistributedInputs(Transformation<?> node) {
+    if (node instanceof PartitionTransformation<?> exchange) {
+      return exchange.getPartitioner() instanceof ForwardPartitioner
+          ? Stream.empty()
+          : node.getInputs().stream();
+    }
+    return node instanceof PhysicalTransformation
         ? streamUnionBranches(node)
             .filter(input -> !(input instanceof PartitionTransformation))
             .filter(input -> input.getParallelism() != node.getParallelism())

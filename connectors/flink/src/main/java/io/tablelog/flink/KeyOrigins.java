@@ -12,6 +12,16 @@ import java.util.stream.IntStream;
  * them through different subtasks. Aligned barriers order those of different checkpoints.
  */
 final class KeyOrigins {
+  /** Which changes of a key have no order. */
+  enum Check {
+    NONE,
+    /** Those that reach the sink through different subtasks. */
+    DIFFERENT_ORIGINS,
+    /** All, because the job has merged or sorted them before the sink. */
+    ALL_CHANGES
+  }
+
+  private final Check check;
   private final KeySet keys;
   private final RowBatch key;
   private final int[] keyIndexes;
@@ -23,7 +33,8 @@ final class KeyOrigins {
   private long[] firstOriginIds = new long[16];
   private long[] firstHashes = new long[16];
 
-  KeyOrigins(TableDefinition definition) {
+  KeyOrigins(TableDefinition definition, Check check) {
+    this.check = check;
     keys = new KeySet(definition.getKeyFields());
     key = new RowBatch(definition.getKeyFields());
     keyIndexes = ChangeRouter.listKeyIndexes(definition);
@@ -54,6 +65,12 @@ final class KeyOrigins {
     }
     if (hash != firstHashes[number]) {
       hasDifferentChanges.set(number);
+    }
+    if (check == Check.ALL_CHANGES && hasDifferentChanges.get(number)) {
+      throw JobFailures.createPermanentFailure(
+          "The Tablelog sink got different changes of one key after the job had rebalanced and merged them, or sorted them in batch mode, so an older one could win. "
+              + SubmissionChecks.REBALANCE_REMEDY
+              + ". If a keyed function computes the changes in their order, set setAssumeOrderedChanges");
     }
     if (hasSeveralOrigins.get(number) && hasDifferentChanges.get(number)) {
       throw JobFailures.createPermanentFailure(

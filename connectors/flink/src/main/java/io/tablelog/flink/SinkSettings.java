@@ -29,6 +29,7 @@ record SinkSettings(
     boolean allowsUndoneBatches,
     boolean allowsIgnoredChanges,
     boolean assumesAlignedState,
+    boolean assumesOrderedChanges,
     boolean upserts)
     implements Serializable {
   SinkSettings withWriterId(String newWriterId) {
@@ -45,6 +46,7 @@ record SinkSettings(
         allowsUndoneBatches,
         allowsIgnoredChanges,
         assumesAlignedState,
+        assumesOrderedChanges,
         upserts);
   }
 

@@ -117,11 +117,20 @@ record SourceSettings(
     try {
       var unused = table.getSnapshotAt(requiredVersion);
     } catch (VersionUnavailableException e) {
-      throw createExpiryFailure(requiredVersion, e);
+      throw createExpiryFailure(table, requiredVersion, e);
     }
   }
 
-  RuntimeException createExpiryFailure(long expiredVersion, VersionUnavailableException cause) {
+  RuntimeException createExpiryFailure(
+      Table table, long expiredVersion, VersionUnavailableException cause) {
+    long promotedVersion = table.getIdentity().findPromotedVersion().orElse(-1);
+    if (expiredVersion <= promotedVersion) {
+      return JobFailures.createPermanentFailure(
+          ("%s is a promoted replica without the rows of version %d, which has expired or precedes its backup. If the original warehouse"
+                  + " retains them, resume the job there until it has read version %d, and then move it. Otherwise start it without state and with empty output")
+              .formatted(connection, expiredVersion, promotedVersion),
+          cause);
+    }
     return JobFailures.createPermanentFailure(
         "The source's position has expired: %s no longer retains the rows of version %d. Start the job without state and with empty output, and raise the table's retention if jobs lag this far"
             .formatted(connection, expiredVersion),

@@ -49,26 +49,30 @@ final class SqlSink implements DynamicTableSink {
   private final List<String> declaredNames;
 
   private final boolean fillsOnlyNewTable;
+  private final boolean mayReplaceTable;
 
   private SqlSink(
       SinkSettings settings,
       String sqlTableName,
       ResolvedSchema schema,
-      boolean fillsOnlyNewTable) {
+      boolean fillsOnlyNewTable,
+      boolean mayReplaceTable) {
     this.settings = settings;
     this.sqlTableName = sqlTableName;
     this.rowType = schema.toPhysicalRowDataType();
     this.declaredNames = schema.getColumnNames();
     this.fillsOnlyNewTable = fillsOnlyNewTable;
+    this.mayReplaceTable = mayReplaceTable;
   }
 
   static SqlSink createSink(
       SinkSettings settings,
       String sqlTableName,
       ResolvedSchema schema,
-      boolean fillsOnlyNewTable) {
+      boolean fillsOnlyNewTable,
+      boolean mayReplaceTable) {
     SINK_COUNTS.remove();
-    return new SqlSink(settings, sqlTableName, schema, fillsOnlyNewTable);
+    return new SqlSink(settings, sqlTableName, schema, fillsOnlyNewTable, mayReplaceTable);
   }
 
   @Override
@@ -81,6 +85,7 @@ final class SqlSink implements DynamicTableSink {
   public SinkRuntimeProvider getSinkRuntimeProvider(Context context) {
     List<DataStructureConverter> converters =
         rowType.getChildren().stream().map(context::createDataStructureConverter).toList();
+    boolean hasColumnList = context.getTargetColumns().orElse(new int[0][]).length > 0;
     if (settings.upserts()) {
       RowType type = (RowType) rowType.getLogicalType();
       BitSet namedColumns = findNamedColumns(context, type);
@@ -88,13 +93,12 @@ final class SqlSink implements DynamicTableSink {
       boolean namesAllFields =
           namedColumns.cardinality() == columnCount && namedColumns.length() == columnCount;
       // The table may get further columns while a job with a column list runs.
-      boolean defersDeletes =
-          !namesAllFields || context.getTargetColumns().orElse(new int[0][]).length > 0;
+      boolean defersDeletes = !namesAllFields || hasColumnList;
       return (DataStreamSinkProvider)
           (provider, rows) ->
               addUpsertSink(
                   provider,
-                  new CommittingSink.Statement(defersDeletes, fillsOnlyNewTable),
+                  createStatement(defersDeletes, hasColumnList),
                   ChangeOperator.shuffleChanges(
                       rows,
                       provider.generateUid("tablelog-changes").orElse(null),
@@ -104,7 +108,18 @@ final class SqlSink implements DynamicTableSink {
     }
     BatchingOperator batching =
         new BatchingOperator(settings.definition(), (RowType) rowType.getLogicalType(), converters);
-    return (DataStreamSinkProvider) (provider, rows) -> addSink(provider, rows, batching);
+    return (DataStreamSinkProvider)
+        (provider, rows) ->
+            addSink(
+                provider,
+                createStatement(/* defersDeletes= */ false, hasColumnList),
+                rows,
+                batching);
+  }
+
+  private CommittingSink.Statement createStatement(boolean defersDeletes, boolean hasColumnList) {
+    return new CommittingSink.Statement(
+        defersDeletes, fillsOnlyNewTable, mayReplaceTable && !hasColumnList);
   }
 
   /** Returns the statement's column list, or else the SQL schema, as in {@link ChangeRouter}. */
@@ -169,7 +184,10 @@ final class SqlSink implements DynamicTableSink {
   }
 
   private DataStreamSink<Row> addSink(
-      ProviderContext provider, DataStream<RowData> rows, BatchingOperator batching) {
+      ProviderContext provider,
+      CommittingSink.Statement statement,
+      DataStream<RowData> rows,
+      BatchingOperator batching) {
     Instance instance = allocateInstance(provider);
     String uid = instance.uid();
     InputChaining chaining =
@@ -190,7 +208,7 @@ final class SqlSink implements DynamicTableSink {
         .sinkTo(
             new CommittingSink(
                 instance.settings(),
-                new CommittingSink.Statement(/* defersDeletes= */ false, fillsOnlyNewTable),
+                statement,
                 JobWriterIds.getForNextJob(),
                 chaining == null ? null : chaining.formatStateName(uid)))
         .uid(uid);

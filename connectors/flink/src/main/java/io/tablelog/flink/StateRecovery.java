@@ -7,6 +7,7 @@ import io.tablelog.client.BatchId;
 import io.tablelog.client.CommittedBatch;
 import io.tablelog.client.LeaseInfo;
 import io.tablelog.client.Table;
+import io.tablelog.client.TableIdentity;
 import io.tablelog.jobs.DefaultStream;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +24,15 @@ record StateRecovery(Table table, SinkSettings settings, RunId runId) {
               .formatted(settings.connection()));
     }
     if (restored != null) {
-      checkTableId(restored.tableId());
+      if (precedesPromotion(restored.tableId())) {
+        BatchId next = restored.nextBatch();
+        if (next.batchNumber() > 0) {
+          checkPromotionKept(
+              restored.tableId(), BatchId.of(next.writerId(), next.batchNumber() - 1));
+        }
+        // The promotion has closed those leases, and their ids may now be another job's.
+        restored = new SinkState(restored.tableId(), restored.runId(), next, List.of());
+      }
       // A restore of the table under a running job is deliberate, so a failover does not object.
       if (!restored.runId().equals(runId) && !settings.allowsUndoneBatches()) {
         checkNotUndone(restored.nextBatch());
@@ -41,15 +50,36 @@ record StateRecovery(Table table, SinkSettings settings, RunId runId) {
   }
 
   /**
-   * Accepts the id of the table, and those that it had before each undrop. A promotion may have
-   * lost batches, which the aggregator cannot distinguish from pending ones.
+   * Returns whether a promotion has replaced {@code storedTableId}. Fails unless that is the id of
+   * the table, or one that it had before an undrop or a promotion.
    */
-  void checkTableId(String storedTableId) {
-    if (settings.isOtherTableId(storedTableId)
-        && !table.getIdentity().wasDroppedAs(storedTableId)) {
+  boolean precedesPromotion(String storedTableId) {
+    if (!settings.isOtherTableId(storedTableId)) {
+      return false;
+    }
+    TableIdentity identity = table.getIdentity();
+    if (!identity.hasId(storedTableId)) {
       throw createPermanentFailure(
           "The sink's state belongs to another table than %s, or to a dropped table of that name. Resume with the original table, or start without the sink's state"
               .formatted(settings.connection()));
+    }
+    return !identity.wasDroppedAs(storedTableId);
+  }
+
+  /**
+   * A replica has no file of a pending batch, so the table needs each batch of such state. One that
+   * was committed after the promotion has other rows.
+   */
+  void checkPromotionKept(String storedTableId, BatchId batch) {
+    Optional<CommittedBatch> committed = table.findBatch(batch);
+    boolean isKept =
+        committed.isPresent()
+            && (batch.sourceId().isEmpty() || committed.get().batch().equals(batch))
+            && table.getIdentity().hasVersionOf(storedTableId, committed.get().version());
+    if (!isKept) {
+      throw createPermanentFailure(
+          "The job's state continues after batchNumber=%d of writerId=%s, which %s lacked when it was promoted. Resume from the checkpoint or savepoint of its last batch, or start without state and with a new writer id, from the input that it lacks"
+              .formatted(batch.batchNumber(), batch.writerId(), settings.connection()));
     }
   }
 

@@ -85,12 +85,35 @@ final class SubmissionChecks {
         settings.connection(),
         REBALANCE_REMEDY);
     checkArgument(
-        !(isBatchMode(rows)
-            && rows.getExecutionEnvironment().getConfiguration().get(ExecutionOptions.SORT_INPUTS)
-            && input.hasKeyedOperatorOnTableChangelog()),
+        !(sortsKeyedInputs(rows) && input.hasKeyedOperatorOnTableChangelog()),
         "In batch mode, Flink sorts the input of a keyed operator, which reorders the changelog of a Tablelog table before the job upserts into %s. Set %s=STREAMING",
         settings.connection(),
         ExecutionOptions.RUNTIME_MODE.key());
+  }
+
+  /** Other input than a table's changelog may have unique keys, which only its writers see. */
+  static KeyOrigins.Check selectOrderCheck(DataStream<?> rows, SinkSettings settings) {
+    JobInput input = new JobInput(rows.getTransformation());
+    if (!settings.assumesOrderedChanges()
+        && ChangeOperator.streamOperators(input)
+            .map(JobInput::new)
+            .anyMatch(
+                changes ->
+                    changes.mergesRebalancedRows()
+                        || (sortsKeyedInputs(rows)
+                            && changes.hasKeyedOperatorAfterAggregations()))) {
+      return KeyOrigins.Check.ALL_CHANGES;
+    }
+    // In batch mode, Flink may rebalance between any operators that are not chained.
+    return input.rebalancesOutput()
+            || (isBatchMode(rows) && !rows.getExecutionEnvironment().isChainingEnabled())
+        ? KeyOrigins.Check.DIFFERENT_ORIGINS
+        : KeyOrigins.Check.NONE;
+  }
+
+  private static boolean sortsKeyedInputs(DataStream<?> rows) {
+    return isBatchMode(rows)
+        && rows.getExecutionEnvironment().getConfiguration().get(ExecutionOptions.SORT_INPUTS);
   }
 
   /** Refuses to upsert a table's changelog into a table that would ignore some of its changes. */

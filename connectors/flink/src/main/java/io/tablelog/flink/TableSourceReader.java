@@ -120,7 +120,7 @@ final class TableSourceReader<T> implements SourceReader<T, TableSplit> {
     try {
       return new CommitCursor(split, table, reader, settings.columns(), settings.keyFields());
     } catch (VersionUnavailableException e) {
-      throw settings.createExpiryFailure(split.afterVersion() + 1, e);
+      throw settings.createExpiryFailure(table, split.afterVersion() + 1, e);
     }
   }
 

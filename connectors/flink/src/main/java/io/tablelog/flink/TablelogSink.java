@@ -50,6 +50,7 @@ public abstract class TablelogSink implements Sink<Row> {
     private boolean allowsUndoneBatches;
     private boolean allowsIgnoredChanges;
     private boolean assumesAlignedState;
+    private boolean assumesOrderedChanges;
     private boolean upserts;
 
     private Builder(String warehouse, String tableName) {
@@ -151,6 +152,15 @@ public abstract class TablelogSink implements Sink<Row> {
     }
 
     /**
+     * Declares that the changes of a key reach the sink in the intended order, although the job has
+     * rebalanced or sorted their input, as when a keyed function computes them from its state.
+     */
+    public Builder setAssumeOrderedChanges(boolean assumed) {
+      assumesOrderedChanges = assumed;
+      return this;
+    }
+
+    /**
      * Sets whether to apply the rows as a changelog to a table with a primary key. {@code INSERT}
      * and {@code UPDATE_AFTER} then upsert their key. {@code DELETE} deletes it, as does an {@code
      * UPDATE_BEFORE} without an after-image of the same key. By default, the sink appends.
@@ -197,6 +207,7 @@ public abstract class TablelogSink implements Sink<Row> {
             allowsUndoneBatches,
             allowsIgnoredChanges,
             assumesAlignedState,
+            assumesOrderedChanges,
             upserts);
       }
     }

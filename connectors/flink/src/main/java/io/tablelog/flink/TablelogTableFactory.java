@@ -65,6 +65,8 @@ public final class TablelogTableFactory
       ConfigOptions.key("allow-ignored-changes").booleanType().defaultValue(false);
   private static final ConfigOption<Boolean> ASSUME_ALIGNED_STATE =
       ConfigOptions.key("assume-aligned-state").booleanType().defaultValue(false);
+  private static final ConfigOption<Boolean> ASSUME_INSERT =
+      ConfigOptions.key("assume-insert").booleanType().defaultValue(false);
   private static final ConfigOption<Boolean> STREAMING =
       ConfigOptions.key("streaming").booleanType().noDefaultValue();
   private static final ConfigOption<Boolean> CHANGELOG =
@@ -104,6 +106,7 @@ public final class TablelogTableFactory
             FILL_ONLY_NEW_TABLE,
             ALLOW_IGNORED_CHANGES,
             ASSUME_ALIGNED_STATE,
+            ASSUME_INSERT,
             UPSERT,
             WRITER_ID,
             ALLOW_NON_RESTORED_STATE,
@@ -252,7 +255,16 @@ public final class TablelogTableFactory
         settings,
         context.getObjectIdentifier().asSummaryString(),
         context.getCatalogTable().getResolvedSchema(),
-        options.get(FILL_ONLY_NEW_TABLE));
+        options.get(FILL_ONLY_NEW_TABLE),
+        mayReplaceTable(context, options));
+  }
+
+  /** Flink replaces no temporary table, and {@link SqlCatalog} sees the drop of its own. */
+  private static boolean mayReplaceTable(Context context, ReadableConfig options) {
+    return !context.isTemporary()
+        && options.getOptional(CATALOG_TABLE).isEmpty()
+        && !options.get(ASSUME_INSERT)
+        && CallStack.isExecutingSqlStatement();
   }
 
   /** Applies {@link #WAREHOUSE} and {@link #CONNECTION_OPTIONS}. */

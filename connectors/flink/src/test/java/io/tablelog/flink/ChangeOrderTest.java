@@ -5,16 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.TableDefinition;
-import io.tablelog.testing.KnownBugs;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.api.common.functions.MapFunction;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.datastream.KeyedStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.graph.StreamEdge;
 import org.apache.flink.table.api.TableEnvironment;
@@ -24,11 +25,11 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs whose exchanges or sequence column could apply a changelog in another order. */
 @Tag("slow")
 class ChangeOrderTest extends KeyedTableFixture {
-  private static final AtomicBoolean HAS_PASSED_LAST_CHANGE = new AtomicBoolean();
   private static final TypeInformation<Row> ROW_TYPE =
       Types.ROW_NAMED(new String[] {"id", "tag"}, Types.LONG, Types.STRING);
 
@@ -205,35 +206,101 @@ class ChangeOrderTest extends KeyedTableFixture {
         .contains("upsertMaterialize=[true]");
   }
 
-  @Test
-  void appliesTheLastChangeAfterARebalanceAndAShuffleByKey() throws Exception {
-    HAS_PASSED_LAST_CHANGE.set(false);
+  /** Upserts two changes that take different subtasks, and then pass {@code mergeChanges}. */
+  private void upsertMergedChanges(
+      TablelogSink.Builder sink, long lastId, UnaryOperator<DataStream<Row>> mergeChanges)
+      throws Exception {
     StreamExecutionEnvironment environment = createEnvironment(Map.of());
-    environment
-        .fromData(List.of(Row.of(0L, "first"), Row.of(0L, "last")), ROW_TYPE)
-        .setParallelism(1)
-        .filter(ChangeOrderTest::delayFirstChange)
-        .keyBy(row -> row.<Long>getFieldAs(0), Types.LONG)
-        .filter(ChangeOrderTest::recordLastChange)
+    mergeChanges
+        .apply(
+            environment
+                .fromData(List.of(Row.of(0L, "first"), Row.of(lastId, "last")), ROW_TYPE)
+                .setParallelism(1)
+                .filter(row -> true))
+        .sinkTo(sink.setUpsert(true).build())
+        .uid("sink");
+    environment.execute();
+  }
+
+  private static KeyedStream<Row, Long> shuffleByKey(DataStream<Row> rows) {
+    return rows.keyBy(row -> row.<Long>getFieldAs(0), Types.LONG);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"keyBy", "keyedOperator", "singleSubtask"})
+  void failsIfChangesOfAKeyAreMergedAfterARebalance(String merge) throws Exception {
+    UnaryOperator<DataStream<Row>> mergeChanges =
+        rows ->
+            switch (merge) {
+              case "keyBy" -> shuffleByKey(rows);
+              case "keyedOperator" -> shuffleByKey(rows).filter(row -> true);
+              default -> rows.filter(row -> true).setParallelism(1);
+            };
+
+    assertThatThrownBy(() -> upsertMergedChanges(createSink(), 0, mergeChanges))
+        .hasStackTraceContaining("setAssumeOrderedChanges");
+    assertThat(readRows(table)).isEmpty();
+
+    upsertMergedChanges(createSink(), 1, mergeChanges);
+    assertThat(readRows(table)).containsExactlyInAnyOrder("[0, first, null]", "[1, last, null]");
+  }
+
+  @Test
+  void upsertsTheResultsOfAKeyedOperatorAfterARebalance() throws Exception {
+    UnaryOperator<DataStream<Row>> reduce =
+        rows -> shuffleByKey(rows).reduce((first, second) -> Row.of(0L, "reduced"));
+    upsertMergedChanges(createSink(), 0, reduce);
+    assertThat(readRows(table)).containsExactly("[0, reduced, null]");
+
+    upsertMergedChanges(
+        createSink(),
+        0,
+        rows ->
+            shuffleByKey(rows).countWindow(2, 1).reduce((first, second) -> Row.of(0L, "window")));
+    assertThat(readRows(table)).containsExactly("[0, window, null]");
+
+    upsertMergedChanges(
+        createSink(),
+        0,
+        rows -> {
+          var session = StreamTableEnvironment.create(rows.getExecutionEnvironment());
+          session.createTemporaryView("changes", rows);
+          return session.toChangelogStream(
+              session.sqlQuery(
+                  "SELECT id, CAST(COUNT(*) AS STRING) AS tag FROM changes GROUP BY id"));
+        });
+    assertThat(readRows(table)).containsExactly("[0, 2, null]");
+
+    upsertMergedChanges(
+        createSink().setAssumeOrderedChanges(true),
+        0,
+        rows -> shuffleByKey(rows).map(new RowCounter(), ROW_TYPE));
+    assertThat(readRows(table)).containsExactly("[0, count-2, null]");
+  }
+
+  private static final class RowCounter implements MapFunction<Row, Row> {
+    private static final long serialVersionUID = 1;
+
+    private int rowCount;
+
+    @Override
+    public Row map(Row row) {
+      rowCount++;
+      return Row.of(row.getField(0), "count-" + rowCount);
+    }
+  }
+
+  @Test
+  void failsIfBatchModeSortsTheChangesOfAKey() {
+    StreamExecutionEnvironment environment =
+        createEnvironment(Map.of("execution.runtime-mode", "BATCH"));
+    shuffleByKey(environment.fromData(List.of(Row.of(0L, "first"), Row.of(0L, "last")), ROW_TYPE))
+        .filter(row -> true)
         .sinkTo(createSink().setUpsert(true).build())
         .uid("sink");
 
-    environment.execute();
-
-    assertThat(readRows(table)).hasSize(1);
-    KnownBugs.expectFailure(
-        "flink-rebalanced-changelog",
-        () -> assertThat(readRows(table)).containsExactly("[0, last, null]"));
-  }
-
-  private static boolean delayFirstChange(Row row) throws Exception {
-    waitUntil(() -> "last".equals(row.getField(1)) || HAS_PASSED_LAST_CHANGE.get());
-    return true;
-  }
-
-  private static boolean recordLastChange(Row row) {
-    HAS_PASSED_LAST_CHANGE.compareAndSet(false, "last".equals(row.getField(1)));
-    return true;
+    assertThatThrownBy(environment::execute).hasStackTraceContaining("setAssumeOrderedChanges");
+    assertThat(readRows(table)).isEmpty();
   }
 
   private void upsertRebalancedRows(LongFunction<Row> createRow) throws Exception {

@@ -55,7 +55,7 @@ class ChangeWriterTest {
       ChangeWriter writer =
           new ChangeWriter(
               table.getDefinition(),
-              new ChangeWriter.Mode(defersDeletes, /* checksKeyOrigins= */ false),
+              new ChangeWriter.Mode(defersDeletes, KeyOrigins.Check.NONE),
               table.getObjectStore(),
               new WriterLease(table, Duration.ofDays(1))::allocatePath,
               rows -> {});
@@ -104,8 +104,7 @@ class ChangeWriterTest {
             (store, allocatePath, rowListener) ->
                 new ChangeWriter(
                     settings.definition(),
-                    new ChangeWriter.Mode(
-                        /* defersDeletes= */ false, /* checksKeyOrigins= */ false),
+                    new ChangeWriter.Mode(/* defersDeletes= */ false, KeyOrigins.Check.NONE),
                     store,
                     allocatePath,
                     rowListener),

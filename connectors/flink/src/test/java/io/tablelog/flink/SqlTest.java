@@ -9,7 +9,6 @@ import io.tablelog.client.Table;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
-import io.tablelog.testing.KnownBugs;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
@@ -51,7 +50,7 @@ class SqlTest extends FlinkFixture {
 
   private void declareTable(String definition, String moreOptions) {
     tables.executeSql(
-        "CREATE TABLE t %s WITH ('connector' = 'tablelog', 'warehouse' = '%s' %s)"
+        "CREATE TEMPORARY TABLE t %s WITH ('connector' = 'tablelog', 'warehouse' = '%s' %s)"
             .formatted(definition, getWarehouse(), moreOptions));
   }
 
@@ -490,17 +489,38 @@ class SqlTest extends FlinkFixture {
       assertThatThrownBy(() -> executeAsSelect(command, 7))
           .hasStackTraceContaining("cannot run REPLACE TABLE");
     }
-    tables.executeSql("INSERT INTO t VALUES (1)").await();
+    tables.executeSql("INSERT INTO t (id) VALUES (1)").await();
 
     assertIdsBelow(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAStatementThatMayReplaceTheTable(boolean hasCheckpoints) throws Exception {
+    executeAsSelect("CREATE TABLE", 0);
+    if (hasCheckpoints) {
+      tables.getConfig().set("execution.checkpointing.interval", "50ms");
+    }
+
+    for (String command : List.of("REPLACE TABLE", "CREATE OR REPLACE TABLE")) {
+      assertThatThrownBy(() -> executeAsSelect(command, 7))
+          .hasStackTraceContaining("assume-insert");
+    }
+
+    assertIdsBelow(1);
+  }
+
   @Test
-  void keepsNoFormerRowAfterAReplaceTable() throws Exception {
-    executeAsSelect("CREATE TABLE", 7);
+  void acceptsEachStatementThatCannotReplaceTheTable() throws Exception {
+    executeAsSelect("CREATE TABLE", 0);
 
-    executeAsSelect("REPLACE TABLE", 0);
+    tables.executeSql("INSERT INTO t /*+ OPTIONS('assume-insert' = 'true') */ VALUES (1)").await();
+    tables.executeSql("INSERT INTO t (id) VALUES (2)").await();
+    tables.fromValues(3).executeInsert("t").await();
+    tables.compilePlanSql("INSERT INTO t VALUES (4)").execute().await();
+    declareTable(COLUMNS, "");
+    tables.executeSql("INSERT INTO t VALUES (5, 'a')").await();
 
-    KnownBugs.expectFailure("flink-replace-table-appends", () -> assertIdsBelow(1));
+    assertIdsBelow(6);
   }
 }

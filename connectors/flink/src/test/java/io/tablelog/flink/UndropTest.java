@@ -4,9 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
-import io.tablelog.client.Backup;
-import io.tablelog.client.Catalog;
-import io.tablelog.client.ReplicaPromotion;
 import io.tablelog.core.cleanup.CleanupOptions;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -78,26 +75,6 @@ class UndropTest extends KeyedTableFixture {
                 SequenceJob.resumeJob(createSink(), SequenceJob.FREQUENT_CHECKPOINTS, savepoint)
                     .finishJob())
         .hasStackTraceContaining("has undone");
-  }
-
-  @Test
-  void refusesItsStateAfterAPromotionThatLostABatch() throws Exception {
-    String replicaWarehouse = directory.resolve("replica").toString();
-    try (Catalog replicas = Catalog.openWarehouse(replicaWarehouse)) {
-      try (Backup backup = Backup.openBackup(catalog, "t", replicas)) {
-        var unused = backup.copyChanges();
-      }
-      var unused = ReplicaPromotion.findReplica(replicas, "t").promoteWithoutFence();
-    }
-    SequenceJob job = SequenceJob.startJob(createSink(), SequenceJob.HOURLY_CHECKPOINTS);
-    job.emitIdsBelow(30);
-    String savepoint = job.stopJob(directory, false);
-    TablelogSink.Builder sink = TablelogSink.builder(replicaWarehouse, "t");
-    assertThatThrownBy(
-            () ->
-                SequenceJob.resumeJob(sink, SequenceJob.FREQUENT_CHECKPOINTS, savepoint)
-                    .finishJob())
-        .hasStackTraceContaining("belongs to another table");
   }
 
   @Test

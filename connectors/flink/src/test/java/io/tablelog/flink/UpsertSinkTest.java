@@ -2,9 +2,7 @@ package io.tablelog.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Committed;
@@ -12,8 +10,9 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.sequencer.ChangeBatch;
+import io.tablelog.sequencer.KeyedTable;
 import io.tablelog.testing.Examples;
-import io.tablelog.testing.KnownBugs;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -184,10 +183,15 @@ class UpsertSinkTest extends KeyedTableFixture {
   void keepsPendingBatchesUntilTheirKeyIsDeclaredAgain() throws Exception {
     String savepoint = createPendingBatches();
     table.alterTable(SchemaChange.dropPrimaryKey(), SchemaChange.setPrimaryKey(List.of("tag")));
+    upsertRow(table, Map.of("id", 99, "tag", "under the new key"));
     assertThatThrownBy(
             () -> startJob(2, SequenceJob.FREQUENT_CHECKPOINTS, savepoint).waitUntil(() -> false))
         .hasStackTraceContaining("primary key or sequence column differs");
+    assertThat(readRows(table)).hasSize(1);
     table.alterTable(SchemaChange.setPrimaryKey(List.of("id")));
+    KeyedTable.of(table)
+        .commitWithoutBatchId(
+            ChangeBatch.builder(table.getDefinition()).addDelete(Map.of("id", 99)).build());
     startJob(2, SequenceJob.FREQUENT_CHECKPOINTS, savepoint).finishJob();
     assertEventsBelow(SequenceJob.ROW_COUNT);
   }
@@ -195,16 +199,29 @@ class UpsertSinkTest extends KeyedTableFixture {
   @Test
   void recoversWithPendingBatchesOfAFormerKey() throws Exception {
     String savepoint = createPendingBatches();
-    table.alterTable(SchemaChange.dropPrimaryKey(), SchemaChange.setPrimaryKey(List.of("tag")));
+    upsertRow(table, Map.of("id", 0, "tag", "before the new key"));
+    table.alterTable(SchemaChange.dropPrimaryKey());
+    table.alterTable(SchemaChange.setPrimaryKey(List.of("tag")), SchemaChange.dropColumn("city"));
 
     SequenceJob job = startJob(2, SequenceJob.FREQUENT_CHECKPOINTS, savepoint);
-    Throwable failure =
-        catchThrowable(() -> job.waitUntil(() -> table.findLastBatch("cdc").isPresent()));
+    job.waitUntil(() -> table.findBatch(BatchId.of("cdc", 1)).isPresent());
 
-    String stackTrace = failure == null ? "" : Throwables.getStackTraceAsString(failure);
-    KnownBugs.expectFailure(
-        "flink-pending-batch-blocks-job",
-        () -> assertThat(stackTrace).doesNotContain("primary key or sequence column differs"));
+    assertThat(readRows(table))
+        .containsExactlyInAnyOrderElementsOf(
+            computeRows(60).values().stream().map(row -> row.replace(", null", "")).toList());
+    assertThat(table.getDefinition().getKeyFields()).extracting("name").containsExactly("tag");
+  }
+
+  @Test
+  void keepsPendingBatchesThatLackAColumnOfTheNewKey() throws Exception {
+    String savepoint = createPendingBatches();
+    table.alterTable(SchemaChange.setPrimaryKey(List.of("id", "city")));
+
+    assertThatThrownBy(
+            () -> startJob(2, SequenceJob.FREQUENT_CHECKPOINTS, savepoint).waitUntil(() -> false))
+        .hasStackTraceContaining("Declare its key again");
+
+    assertThat(readRows(table)).isEmpty();
   }
 
   @Test
@@ -288,7 +305,7 @@ class UpsertSinkTest extends KeyedTableFixture {
       ChangeWriter writer =
           new ChangeWriter(
               table.getDefinition(),
-              new ChangeWriter.Mode(false, false),
+              new ChangeWriter.Mode(false, KeyOrigins.Check.NONE),
               table.getObjectStore(),
               lease::allocatePath,
               rows -> {});

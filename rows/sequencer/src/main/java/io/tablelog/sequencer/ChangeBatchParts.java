@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.ImmutableIntArray;
+import io.tablelog.core.schema.PrimaryKey;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.StreamSchemas;
 import io.tablelog.parquet.batch.RowBatch;
@@ -19,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 /** Concatenates, projects and splits change batches. Internal to Tablelog's modules. */
 public final class ChangeBatchParts {
   private ChangeBatchParts() {}
+
+  /** Returns the key for which {@code batch} was built. */
+  public static PrimaryKey getPrimaryKey(ChangeBatch batch) {
+    return batch.getDefinition().findPrimaryKey().orElseThrow();
+  }
 
   /** Returns the changes of {@code parts} in order. They must be built for one definition. */
   public static ChangeBatch concatBatches(List<ChangeBatch> parts) {

@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -74,6 +75,7 @@ public final class ShardedCommit {
   private final Transaction transaction;
   private final ContendedCommit contention;
   private final Shards shards;
+  private final UnaryOperator<TableDefinition> selectKey;
   private final List<Integer> shardIndexes;
   private final Map<Integer, ChangeShard.Output> outputs = new TreeMap<>();
 
@@ -89,6 +91,16 @@ public final class ShardedCommit {
 
   /** The caller closes {@code transaction}. */
   public ShardedCommit(Table table, Transaction transaction, Shards shards) {
+    this(table, transaction, shards, UnaryOperator.identity());
+  }
+
+  /** {@code selectKey} returns the table's definition with the key under which the shards apply. */
+  public ShardedCommit(
+      Table table,
+      Transaction transaction,
+      Shards shards,
+      UnaryOperator<TableDefinition> selectKey) {
+    this.selectKey = selectKey;
     this.table = table;
     this.transaction = transaction;
     this.contention = ContendedCommit.createForUpserts(transaction, TableService.MAX_RESERVATION);
@@ -165,7 +177,7 @@ public final class ShardedCommit {
   }
 
   private GroupEdits runRound() {
-    TableDefinition definition = transaction.getDefinition();
+    TableDefinition definition = selectKey.apply(transaction.getDefinition());
     if (!definition.equals(appliedDefinition)) {
       predicates = shards.runTasks(shardIndexes, shard -> shard.computePredicate(definition));
       readPredicate =
@@ -173,8 +185,8 @@ public final class ShardedCommit {
       contention.setPredicate(readPredicate);
       outputs.clear();
       appliedDefinition = definition;
-      transaction.setDefinitionCheck(GroupChanges.requireDefinition(definition));
     }
+    transaction.setDefinitionCheck(GroupChanges.requireDefinition(transaction.getDefinition()));
     List<DataFile> files = List.copyOf(transaction.scanFiles(readPredicate));
     // Unlike equality, the order of files distinguishes their row ids.
     Set<DataFile> sortedFiles = ImmutableSortedSet.copyOf(files);
