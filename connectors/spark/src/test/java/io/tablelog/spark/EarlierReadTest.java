@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.testing.KnownBugs;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
@@ -23,6 +25,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EarlierReadTest extends SparkFixture {
   private static final String MERGE =
       "MERGE INTO t USING v ON t.id = v.id WHEN MATCHED THEN UPDATE SET *";
+
+  private static final String KEYED_MERGE =
+      "MERGE INTO k USING v ON k.id = v.id WHEN MATCHED THEN UPDATE SET *";
+  private static final String UPSERT = "INSERT INTO k WITH ('upsert' = 'true') TABLE v";
 
   enum Copy {
     LOCAL_CHECKPOINT,
@@ -245,50 +251,142 @@ class EarlierReadTest extends SparkFixture {
     assertIds("1");
   }
 
-  @Test
-  void refusesAMergeOfCollectedRowsThatHaveChanged() throws Exception {
-    collectRows("TABLE t", /* usesRdd= */ false);
-    runConcurrently("INSERT INTO t VALUES (2)").run();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesARowChangeFromCollectedRowsThatHaveChanged(boolean usesRdd) {
+    createKeyedTable();
+    collectRows("SELECT id, n + 1 AS n FROM k", usesRdd);
+    runConcurrently("UPDATE k SET n = n + 10 WHERE id = 1").run();
 
-    KnownBugs.expectFailure(
-        "spark-row-change-from-collected-rows",
-        () -> assertConflict(() -> runSql(MERGE + " WHEN NOT MATCHED BY SOURCE THEN DELETE")));
+    for (String statement :
+        List.of(
+            KEYED_MERGE,
+            UPSERT,
+            "CALL lake.system.merge('k', 'v', 'id')",
+            "MERGE INTO k USING (SELECT 1 id, 1 n) v ON k.id = v.id WHEN MATCHED THEN UPDATE SET *",
+            "UPDATE k SET n = (SELECT max(n) FROM v WHERE v.id = k.id)",
+            "UPDATE k SET n = (SELECT max(n) FROM v)",
+            "DELETE FROM k WHERE id IN (SELECT id FROM v)")) {
+      assertConflict(() -> runSql(statement));
+    }
+    collectRows("SELECT id, n + 1 AS n FROM k", usesRdd);
+    runSql(KEYED_MERGE, UPSERT);
+    assertThat(queryRows("TABLE k")).containsExactlyInAnyOrder("1,11", "2,1");
   }
 
   @Test
-  void refusesAnUpsertOfCollectedRowsThatHaveChanged() throws Exception {
-    String upsert = "INSERT INTO k WITH ('upsert' = 'true') TABLE v";
-    runSql(
-        "CREATE TABLE k (id BIGINT, n BIGINT) TBLPROPERTIES ('primary-key' = 'id')",
-        "INSERT INTO k WITH ('upsert' = 'true') VALUES (1, 0)");
-    collectRows("SELECT id, n + 1 AS n FROM k", /* usesRdd= */ false);
+  void refusesAMergeThatUndoesAnAppendOrADeletion() {
+    String insertion = "MERGE INTO t USING v ON t.id = v.id WHEN NOT MATCHED THEN INSERT *";
+    collectRows("SELECT id FROM t UNION ALL SELECT 2", /* usesRdd= */ false);
+    runConcurrently("INSERT INTO t VALUES (2), (3)").run();
+
+    assertConflict(() -> runSql(MERGE + " WHEN NOT MATCHED BY SOURCE THEN DELETE"));
+    runSql(insertion);
+    runConcurrently("DELETE FROM t WHERE id = 1").run();
+    assertConflict(() -> runSql(insertion));
+    assertIds("2", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MERGE INTO k USING (SELECT id, run_hook(n) n FROM v) v ON k.id = v.id WHEN MATCHED THEN UPDATE SET *",
+        "INSERT INTO k WITH ('upsert' = 'true') SELECT id, run_hook(n) n FROM v"
+      })
+  void refusesOnlyAChangeOfItsOwnRowsDuringARowChange(String statement) {
+    createKeyedTable();
+    collectRows("SELECT id, n + 1 AS n FROM k WHERE id = 1", /* usesRdd= */ true);
+    registerHook(runConcurrently("UPDATE k SET n = n + 10 WHERE id = 2"));
+    runSql(statement);
+    registerHook(runConcurrently("UPDATE k SET n = n + 10 WHERE id = 1"));
+
+    assertConflict(() -> runSql(statement));
+    assertThat(queryRows("TABLE k")).containsExactlyInAnyOrder("1,11", "2,10");
+  }
+
+  @Test
+  void changesRowsFromTheDriverThatUndoNoCommitSinceACollection() throws Exception {
+    createKeyedTable();
+
+    Dataset<Row> earlierRows =
+        spark.createDataFrame(List.of(RowFactory.create(1L, 5L)), spark.table("k").schema());
+    // None of these actions returns values of the table to the program.
+    assertThat(spark.table("k").count()).isEqualTo(2);
+    assertThat(queryRows("SELECT count(*) FROM k WHERE n = 0")).containsExactly("2");
+    spark.table("k").show();
+    spark.table("k").explain();
     runConcurrently("UPDATE k SET n = n + 10").run();
+    runSql("INSERT INTO k WITH ('upsert' = 'true') VALUES (1, 1)");
 
-    KnownBugs.expectFailure(
-        "spark-row-change-from-collected-rows", () -> assertConflict(() -> runSql(upsert)));
+    collectRows("SELECT id, n + 1 AS n FROM k WHERE id = 1", /* usesRdd= */ false);
+    runConcurrently("UPDATE k SET n = n + 10 WHERE id = 2").run();
+    runSql(KEYED_MERGE, UPSERT);
+
+    // The rows follow the second run of a query.
+    assertThat(queryRows("TABLE k")).containsExactlyInAnyOrder("1,2", "2,20");
+    runConcurrently("UPDATE k SET n = n + 10").run();
+    collectRows("TABLE k", /* usesRdd= */ false);
+    runSql(KEYED_MERGE);
+
+    runConcurrently("UPDATE k SET n = n + 10").run();
+    runSql("SET `spark.tablelog.read-version`=none", KEYED_MERGE);
+    earlierRows.writeTo("k").option("upsert", true).append();
+    assertThat(queryRows("TABLE k")).containsExactlyInAnyOrder("1,5", "2,30");
   }
 
   @Test
-  void refusesASecondOverwriteFromStaleRowsAfterAnotherCollection() throws Exception {
+  void refusesASecondOverwriteFromStaleRowsAfterAnotherCollection() {
     collectRows("TABLE t", /* usesRdd= */ false);
     runSql("INSERT OVERWRITE t TABLE v");
     runConcurrently("INSERT INTO t VALUES (2)").run();
     assertIds("1", "2");
 
-    KnownBugs.expectFailure(
-        "spark-row-change-from-collected-rows",
-        () -> assertConflict(() -> runSql("INSERT OVERWRITE t TABLE v")));
+    assertConflict(() -> runSql("INSERT OVERWRITE t TABLE v"));
+    assertConflict(
+        () -> spark.table("v").localCheckpoint().write().mode("overwrite").insertInto("t"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TABLE t", "SELECT DISTINCT id FROM t", "SELECT (SELECT max(id) FROM t)"})
+  void refusesAnOverwriteFromRowsOfAnRddOrOfAnExplainedQuery(String query) {
+    List<Function<Dataset<Row>, List<Row>>> collectors =
+        List.of(
+            input -> input.javaRDD().collect(),
+            input -> {
+              input.explain();
+              return input.collectAsList();
+            },
+            EarlierReadTest::processAsArrowBatches);
+    for (var collector : collectors) {
+      spark = createSession();
+      Dataset<Row> input = spark.sql(query);
+      spark.createDataFrame(collector.apply(input), input.schema()).createOrReplaceTempView("v");
+      runConcurrently("INSERT INTO t VALUES (2)").run();
+
+      assertConflict(() -> runSql("INSERT OVERWRITE t TABLE v"));
+    }
+  }
+
+  /** Has the name of Spark Connect's method that runs a query without an action of its Dataset. */
+  private static List<Row> processAsArrowBatches(Dataset<Row> input) {
+    return List.of(input.queryExecution().executedPlan().executeCollectPublic());
   }
 
   @Test
-  void refusesAnOverwriteFromStaleRowsOfACollectedRdd() throws Exception {
-    Dataset<Row> input = spark.table("t");
-    spark.createDataFrame(input.javaRDD().collect(), input.schema()).createOrReplaceTempView("v");
-    runConcurrently("INSERT INTO t VALUES (2)").run();
+  void refusesAStatementWithACollectedValueAsItsLiteral() throws Exception {
+    String maximum = queryRows("SELECT max(id) FROM t").get(0);
+    runConcurrently("INSERT INTO t VALUES (0)").run();
 
     KnownBugs.expectFailure(
         "spark-row-change-from-collected-rows",
-        () -> assertConflict(() -> runSql("INSERT OVERWRITE t TABLE v")));
+        "Expecting code to raise a throwable",
+        () -> assertConflict(() -> runSql("DELETE FROM t WHERE id <= " + maximum)));
+  }
+
+  private void createKeyedTable() {
+    runSql(
+        "CREATE TABLE k (id BIGINT, n BIGINT) TBLPROPERTIES ('primary-key' = 'id')",
+        "INSERT INTO k WITH ('upsert' = 'true') VALUES (1, 0), (2, 0)");
   }
 
   /** Stores the result of {@code query} as the view {@code v}. PySpark makes an RDD of a list. */

@@ -125,6 +125,7 @@ final class TargetReads implements AutoCloseable {
     if (commits.stream().anyMatch(this::changesOtherReads)) {
       return false;
     }
+    statement.checkCommits(commits);
     listTrackers().forEach(tracker -> commits.forEach(tracker::addCommit));
     return joinedReads.stream().allMatch(read -> read.updateCounts().isEmpty())
         && statement.findSourceCondition().map(this::updateCopyCounts).orElse(true);

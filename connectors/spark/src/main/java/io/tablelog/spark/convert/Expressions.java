@@ -2,6 +2,7 @@ package io.tablelog.spark.convert;
 
 import io.tablelog.core.schema.Schema;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Alias;
@@ -53,6 +54,10 @@ public final class Expressions {
   public static List<Attribute> listReadColumns(LogicalPlan plan, Stream<Expression> expressions) {
     AttributeSet references = AttributeSet.apply(Seqs.collect(expressions));
     return Seqs.stream(plan.output()).filter(references::contains).distinct().toList();
+  }
+
+  public static Optional<Attribute> findColumn(LogicalPlan plan, String name) {
+    return Seqs.stream(plan.output()).filter(column -> column.name().equals(name)).findFirst();
   }
 
   /** Returns a function that replaces attributes with their ordinals in {@code columns}. */

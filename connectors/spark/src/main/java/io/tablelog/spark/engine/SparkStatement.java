@@ -1,5 +1,6 @@
 package io.tablelog.spark.engine;
 
+import io.tablelog.client.Change;
 import io.tablelog.core.expression.PartitionPredicates;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
@@ -16,6 +17,7 @@ import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.session.TableVersion;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 
@@ -30,6 +32,7 @@ public final class SparkStatement implements Statement {
   private final ReadSet otherReads;
   private final boolean altersSchema;
   private final List<DataFile> addedFiles;
+  private LongConsumer versionCheck = version -> {};
 
   /** Plans the source, and adds what it reads of {@code target} to {@code otherReads}. */
   public SparkStatement(
@@ -113,6 +116,16 @@ public final class SparkStatement implements Statement {
         RowChange.ofDeletion(new RowCondition(target.getSchema(), Literal.TrueLiteral()));
     return new SparkStatement(
         target, deleteAll, partitionFilter, TargetDependencies.NONE, otherReads, addedFiles);
+  }
+
+  /** Lets {@code check} refuse each version that the statement catches up to. */
+  public void setVersionCheck(LongConsumer check) {
+    versionCheck = check;
+  }
+
+  @Override
+  public void checkCommits(List<Change> commits) {
+    commits.stream().mapToLong(commit -> commit.entry().version()).max().ifPresent(versionCheck);
   }
 
   @Override

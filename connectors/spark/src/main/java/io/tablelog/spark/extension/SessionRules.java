@@ -1,6 +1,7 @@
 package io.tablelog.spark.extension;
 
 import io.tablelog.spark.checkpoint.StoreCheckpointFileManager;
+import io.tablelog.spark.read.DriverRows;
 import io.tablelog.spark.read.RddReads;
 import io.tablelog.spark.read.TraceScans;
 import io.tablelog.spark.write.HideOverwriteConditions;
@@ -43,6 +44,7 @@ final class SessionRules {
     extensions.injectPlannerStrategy(session -> new SkipCommittedWrites());
     extensions.injectCheckRule(session -> CheckStatements::checkProvider);
     extensions.injectCheckRule(session -> RddReads::recordOrigin);
+    extensions.injectCheckRule(session -> plan -> DriverRows.recordOrigins(session, plan));
     // Spark 4.2 may bind the parameter of an IDENTIFIER clause after the hint rules.
     extensions.injectResolutionRule(session -> new ResolveWriteTargets());
     extensions.injectResolutionRule(session -> new ResolveChangeFeeds());

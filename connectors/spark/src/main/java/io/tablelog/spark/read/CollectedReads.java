@@ -1,93 +1,142 @@
 package io.tablelog.spark.read;
 
 import com.google.common.collect.MapMaker;
+import com.google.common.collect.Sets;
 import io.tablelog.spark.session.TableVersion;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
+import java.util.TreeSet;
 import org.apache.spark.sql.SparkSession;
-import org.apache.spark.sql.classic.Dataset;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The scans of one table whose rows a session has collected. Rows from the driver have no link to a
- * query, so an overwrite from any such rows validates these scans. Thread-safe.
+ * The scans whose rows one session has collected. Rows from the driver have no link to a query, so
+ * they may come from any such scan that precedes their DataFrame. Thread-safe.
  */
 final class CollectedReads {
-  /** Bounds the memory of a long session. Its further commits conflict. */
+  /** Bounds the memory of a long session. Its older commits count as those of another session. */
   private static final int MAX_OWN_VERSION_COUNT = 10_000;
 
-  private static final Pattern COLLECTING_METHOD =
-      Pattern.compile("collect|head|tail|toLocalIterator|toPythonIterator");
-  private static final Map<SparkSession, Map<String, CollectedReads>> BY_SESSION =
+  private static final int MAX_QUERY_COUNT = 100;
+  private static final Map<SparkSession, CollectedReads> BY_SESSION =
       new MapMaker().weakKeys().makeMap();
 
-  private final ScanUnion scans;
-  private final Set<Long> ownVersions = new HashSet<>();
+  private final Map<String, TableScans> scansByTableKey = new HashMap<>();
 
-  /** After an overwrite, the next collection replaces these scans, so that a retry can pass. */
-  private volatile boolean precedesOverwrite;
+  /** The keys are those of {@link DriverRows#listOrigins}. */
+  private final Map<Object, Map<String, Reads>> readsByOrigin = new MapMaker().weakKeys().makeMap();
 
-  private CollectedReads(TableVersion version) {
-    scans = new ScanUnion(version);
+  private Map<String, Reads> currentReads = Map.of();
+
+  /**
+   * The collected scans of one table at one time.
+   *
+   * @param union covers all of them
+   * @param latestRuns omits a scan whose query has been collected again, as in a polling loop
+   */
+  record Reads(EarlierRead union, List<EarlierRead> latestRuns) {}
+
+  private CollectedReads() {}
+
+  static CollectedReads of(SparkSession session) {
+    return BY_SESSION.computeIfAbsent(session, unused -> new CollectedReads());
   }
 
-  /** Records {@code reads} if this thread plans them for an action that returns rows. */
+  /** Records {@code reads} if this thread plans or runs them for an action that returns rows. */
   static void recordReads(SparkSession session, Set<EarlierRead> reads) {
-    if (!isCollectingRows()) {
-      return;
+    List<TableRead> scans =
+        reads.stream()
+            .filter(read -> !read.isMicroBatchRead())
+            .map(EarlierRead::getScan)
+            .filter(scan -> !scan.version().timeTravel())
+            .toList();
+    if (!scans.isEmpty()) {
+      CollectingActions.findQueryId()
+          .ifPresent(queryId -> scans.forEach(scan -> of(session).addScan(queryId, scan)));
     }
-    for (EarlierRead read : reads) {
-      TableVersion version = read.getScan().version();
-      if (!version.timeTravel() && !read.isMicroBatchRead()) {
-        BY_SESSION
-            .computeIfAbsent(session, unused -> new ConcurrentHashMap<>())
-            .compute(
-                version.resolveTableKey(),
-                (key, earlier) ->
-                    earlier == null || earlier.precedesOverwrite
-                        ? new CollectedReads(version)
-                        : earlier)
-            .scans
-            .addScan(version, read.getScan().predicate());
+  }
+
+  private synchronized void addScan(String queryId, TableRead scan) {
+    String tableKey = scan.version().resolveTableKey();
+    Reads reads =
+        scansByTableKey
+            .computeIfAbsent(tableKey, unused -> new TableScans())
+            .addScan(queryId, scan);
+    currentReads = new HashMap<>(currentReads);
+    currentReads.put(tableKey, reads);
+  }
+
+  /** Fixes the scans from which the rows of {@code origin} may come, unless they are fixed. */
+  synchronized void recordOrigin(Object origin) {
+    readsByOrigin.putIfAbsent(origin, currentReads);
+  }
+
+  /** Gives {@code copy}, which is a checkpoint, the scans of its only {@code origin}. */
+  synchronized void recordCopy(Object origin, Object copy) {
+    readsByOrigin.put(copy, readsByOrigin.getOrDefault(origin, currentReads));
+  }
+
+  /** Returns the scans of {@code table} from which the rows of {@code origins} may come. */
+  synchronized List<Reads> listReads(TableVersion table, List<Object> origins) {
+    if (currentReads.isEmpty()) {
+      return List.of();
+    }
+    String tableKey = table.resolveTableKey();
+    return origins.stream()
+        .map(origin -> readsByOrigin.getOrDefault(origin, currentReads).get(tableKey))
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
+  }
+
+  /** Lets the next collection replace the scans of {@code table}, so that a retry can pass. */
+  synchronized void recordWriteAttempt(TableVersion table) {
+    findScans(table).ifPresent(scans -> scans.precedesWrite = true);
+  }
+
+  synchronized void addOwnCommit(TableVersion table, long version) {
+    findScans(table).ifPresent(scans -> scans.addOwnCommit(version));
+  }
+
+  private Optional<TableScans> findScans(TableVersion table) {
+    return Optional.ofNullable(scansByTableKey.get(table.resolveTableKey()));
+  }
+
+  private static final class TableScans {
+    private final NavigableSet<Long> ownVersions = Sets.synchronizedNavigableSet(new TreeSet<>());
+    private final Map<List<Object>, EarlierRead> readsByQuery = new HashMap<>();
+    private @Nullable ScanUnion union;
+    private boolean precedesWrite;
+
+    Reads addScan(String queryId, TableRead scan) {
+      if (union == null || precedesWrite) {
+        union = new ScanUnion(scan.version());
+        readsByQuery.clear();
+        precedesWrite = false;
+      }
+      union.addScan(scan.version(), scan.predicate());
+      EarlierRead allScans = union.createRead().withOwnVersions(ownVersions);
+      if (readsByQuery.size() == MAX_QUERY_COUNT) {
+        readsByQuery.clear();
+        readsByQuery.put(List.of(), allScans);
+      }
+      readsByQuery.put(
+          List.of(queryId, scan.predicate()),
+          new EarlierRead(new TableRead(scan.version(), scan.predicate(), false), false)
+              .withOwnVersions(ownVersions));
+      return new Reads(allScans, List.copyOf(readsByQuery.values()));
+    }
+
+    void addOwnCommit(long version) {
+      ownVersions.add(version);
+      if (ownVersions.size() > MAX_OWN_VERSION_COUNT) {
+        ownVersions.pollFirst();
       }
     }
-  }
-
-  /** Spark reports the name of an action only after it has ended, and asynchronously. */
-  private static boolean isCollectingRows() {
-    List<String> methodNames =
-        StackWalker.getInstance()
-            .walk(
-                frames ->
-                    frames
-                        .filter(frame -> frame.getClassName().equals(Dataset.class.getName()))
-                        .map(StackWalker.StackFrame::getMethodName)
-                        .toList());
-    // The action show gets its text through getRows.
-    return methodNames.stream().anyMatch(COLLECTING_METHOD.asPredicate())
-        && !methodNames.contains("getRows");
-  }
-
-  /** Returns the active session's reads of {@code table}. */
-  static Optional<CollectedReads> findReads(TableVersion table) {
-    return Optional.ofNullable(BY_SESSION.get(SparkSession.active()))
-        .map(tables -> tables.get(table.resolveTableKey()));
-  }
-
-  synchronized void addOwnCommit(long version) {
-    if (ownVersions.size() < MAX_OWN_VERSION_COUNT) {
-      ownVersions.add(version);
-    }
-  }
-
-  synchronized EarlierRead beginOverwrite() {
-    precedesOverwrite = true;
-    EarlierRead read = scans.createRead();
-    ownVersions.forEach(read::addOwnCommit);
-    return read;
   }
 }

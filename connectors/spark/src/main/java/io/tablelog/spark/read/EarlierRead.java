@@ -10,6 +10,8 @@ import io.tablelog.spark.session.TableVersion;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 
 /** A scan of an earlier query, whose result a write receives without that query's plan. */
 final class EarlierRead {
@@ -17,11 +19,24 @@ final class EarlierRead {
   private final boolean isMicroBatchRead;
 
   /** The commits that do not conflict, such as earlier writes of the same rows. */
-  private final Set<Long> ownVersions = ConcurrentHashMap.newKeySet();
+  private final Set<Long> ownVersions;
+
+  /** No commit up to this version conflicts, so a later write need not read those again. */
+  private final AtomicLong validatedVersion = new AtomicLong();
 
   EarlierRead(TableRead scan, boolean isMicroBatchRead) {
+    this(scan, isMicroBatchRead, ConcurrentHashMap.newKeySet());
+  }
+
+  private EarlierRead(TableRead scan, boolean isMicroBatchRead, Set<Long> ownVersions) {
     this.scan = scan;
     this.isMicroBatchRead = isMicroBatchRead;
+    this.ownVersions = ownVersions;
+  }
+
+  /** Returns a read that shares the thread-safe set {@code versions} with its caller. */
+  EarlierRead withOwnVersions(Set<Long> versions) {
+    return new EarlierRead(scan, isMicroBatchRead, versions);
   }
 
   static EarlierRead ofDeclaredVersion(TableVersion target, long version) {
@@ -51,40 +66,67 @@ final class EarlierRead {
    * @throws CommitConflictException if a commit up to that version may have changed the result
    */
   TableRead advanceVersion(TableVersion target) {
-    boolean isSameTable = scan.version().readsHeadOf(target);
-    Predicate predicate =
-        isSameTable
-                && target
-                    .getCommittedSchema()
-                    .getFields()
-                    .containsAll(scan.version().getCommittedSchema().getFields())
-            ? scan.predicate()
-            : Predicates.alwaysTrue();
-    long afterVersion = isSameTable ? scan.version().snapshot().getVersion() : 0;
-    long throughVersion = target.snapshot().getVersion();
-    if (afterVersion < throughVersion) {
-      try {
-        Interrupts.runInterruptibly(
-            () ->
-                target
-                    .table()
-                    .readChanges(afterVersion, throughVersion, predicate)
-                    .forEach(commit -> checkUnchanged(target, commit)));
-      } catch (VersionUnavailableException e) {
-        throw createConflict(target, 0, "its later commits have expired");
-      }
-    }
-    return new TableRead(target, predicate, scan.dependsOnFileLayout());
+    visitConflicts(
+        target,
+        0,
+        version -> {
+          throw createConflict(target, version);
+        });
+    return new TableRead(target, getPredicate(target), scan.dependsOnFileLayout());
   }
 
-  private void checkUnchanged(TableVersion target, Change commit) {
-    long version = commit.entry().version();
-    // A group of several batches also has the changes of other writers.
-    if (!(ownVersions.contains(version) && commit.entry().members().size() <= 1)
-        && ReadSet.changesResult(commit, scan.dependsOnFileLayout())) {
-      throw createConflict(
-          target, version, "version " + version + " changed the rows that were read");
+  private Predicate getPredicate(TableVersion target) {
+    return scan.version().readsHeadOf(target)
+            && target
+                .getCommittedSchema()
+                .getFields()
+                .containsAll(scan.version().getCommittedSchema().getFields())
+        ? scan.predicate()
+        : Predicates.alwaysTrue();
+  }
+
+  /**
+   * Passes each commit in ({@code skippedVersion}, {@code target}] that may have changed the result
+   * to {@code visitor}.
+   */
+  void visitConflicts(TableVersion target, long skippedVersion, LongConsumer visitor) {
+    boolean isSameTable = scan.version().readsHeadOf(target);
+    long unchangedVersion =
+        isSameTable ? Math.max(scan.version().snapshot().getVersion(), validatedVersion.get()) : 0;
+    long afterVersion = Math.max(unchangedVersion, skippedVersion);
+    long throughVersion = target.snapshot().getVersion();
+    if (afterVersion >= throughVersion) {
+      return;
     }
+    try {
+      Interrupts.runInterruptibly(
+          () -> {
+            boolean isUnchanged = isSameTable && afterVersion == unchangedVersion;
+            for (Change commit :
+                target.table().readChanges(afterVersion, throughVersion, getPredicate(target))) {
+              if (isConflict(commit)) {
+                isUnchanged = false;
+                visitor.accept(commit.entry().version());
+              }
+            }
+            if (isUnchanged) {
+              validatedVersion.accumulateAndGet(throughVersion, Math::max);
+            }
+          });
+    } catch (VersionUnavailableException e) {
+      throw createConflict(target, 0, "its later commits have expired");
+    }
+  }
+
+  private boolean isConflict(Change commit) {
+    // A group of several batches also has the changes of other writers.
+    return !(ownVersions.contains(commit.entry().version()) && commit.entry().members().size() <= 1)
+        && ReadSet.changesResult(commit, scan.dependsOnFileLayout());
+  }
+
+  CommitConflictException createConflict(TableVersion target, long version) {
+    return createConflict(
+        target, version, "version " + version + " changed the rows that were read");
   }
 
   private CommitConflictException createConflict(TableVersion target, long version, String cause) {

@@ -33,6 +33,7 @@ import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
+import scala.Option;
 
 /** A table's change feed: a stream, or a range of commits. */
 public final class FeedTable implements SupportsRead {
@@ -88,6 +89,27 @@ public final class FeedTable implements SupportsRead {
         callInterruptibly(
             () -> FeedRange.resolveOptions(head.table(), options.asCaseSensitiveMap()));
     return new FeedTable(head.withSnapshot(range.end()), range, isPartOfStatement);
+  }
+
+  /** Returns the changes after {@code afterVersion}, or empty if {@code end} can have no feed. */
+  static Optional<LogicalPlan> createRelation(TableVersion end, long afterVersion) {
+    if (end.getCommittedSchema().getFields().stream()
+        .anyMatch(
+            field -> ChangeFeed.ADDED_COLUMNS.stream().anyMatch(field.name()::equalsIgnoreCase))) {
+      return Optional.empty();
+    }
+    FeedTable feed =
+        new FeedTable(
+            new TableVersion(end.table(), end.snapshot(), end.storage(), /* timeTravel= */ false),
+            new FeedRange(end.table(), afterVersion, end.snapshot(), /* endsAtHead= */ false),
+            /* isPartOfStatement= */ false);
+    return Optional.of(
+        DataSourceV2Relation.create(
+            feed,
+            Option.empty(),
+            Option.empty(),
+            CaseInsensitiveStringMap.empty(),
+            Option.empty()));
   }
 
   /**

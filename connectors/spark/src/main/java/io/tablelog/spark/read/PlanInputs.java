@@ -15,7 +15,6 @@ import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.InputFileBlockLength;
 import org.apache.spark.sql.catalyst.expressions.InputFileBlockStart;
 import org.apache.spark.sql.catalyst.expressions.InputFileName;
-import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.ExternalRDD;
 import org.apache.spark.sql.execution.LogicalRDD;
@@ -35,7 +34,6 @@ final class PlanInputs {
   private final List<RDD<?>> rdds = new ArrayList<>();
   private final Set<CachedRDDBuilder> visitedCaches = Sets.newIdentityHashSet();
   private boolean describesInputFile;
-  private boolean hasLocalRelation;
 
   PlanInputs(LogicalPlan plan) {
     addPlan(plan);
@@ -47,11 +45,6 @@ final class PlanInputs {
 
   List<RDD<?>> getRdds() {
     return rdds;
-  }
-
-  /** Returns whether the plan has rows that come from the driver's memory. */
-  boolean hasDriverRows() {
-    return hasLocalRelation || RddReads.hasDriverRows(rdds);
   }
 
   /** Visits each node before the scans below it. */
@@ -95,8 +88,6 @@ final class PlanInputs {
       rdds.add(rows.rdd());
     } else if (node instanceof ExternalRDD<?> objects) {
       rdds.add(objects.rdd());
-    } else if (node instanceof LocalRelation) {
-      hasLocalRelation = true;
     }
   }
 

@@ -1,18 +1,15 @@
 package io.tablelog.spark.read;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.MapMaker;
 import com.google.common.graph.Traverser;
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.DriverResources;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.spark.Dependency;
 import org.apache.spark.SparkContext;
-import org.apache.spark.rdd.ParallelCollectionRDD;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.LogicalRDD;
@@ -35,9 +32,6 @@ public final class RddReads {
   /** Without adaptive execution, a lineage omits the input of a broadcast or a subquery. */
   private static final ApplicationReads UNTRACED_READS = new ApplicationReads();
 
-  private static final Set<RDD<?>> COPIES_OF_DRIVER_ROWS =
-      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
-
   private RddReads() {}
 
   /**
@@ -52,9 +46,7 @@ public final class RddReads {
               query -> rows.output().nonEmpty() && query.analyzed().output().equals(rows.output()))
           .ifPresent(
               query -> {
-                if (new PlanInputs(query.optimizedPlan()).hasDriverRows()) {
-                  COPIES_OF_DRIVER_ROWS.add(rows.rdd());
-                }
+                DriverRows.recordCheckpoint(query, rows.rdd());
                 recordReads(
                     rows.rdd(),
                     findPlanReads(query.optimizedPlan(), query instanceof IncrementalExecution));
@@ -87,8 +79,7 @@ public final class RddReads {
 
   static Set<EarlierRead> findReads(List<RDD<?>> rdds) {
     Set<EarlierRead> reads = new LinkedHashSet<>();
-    for (RDD<?> rdd :
-        Traverser.<RDD<?>>forGraph(RddReads::listUntracedParents).breadthFirst(rdds)) {
+    for (RDD<?> rdd : traverseLineage(rdds)) {
       Set<EarlierRead> exactReads = EXACT_READS.get(rdd);
       if (exactReads != null) {
         reads.addAll(exactReads);
@@ -101,10 +92,9 @@ public final class RddReads {
     return reads;
   }
 
-  static boolean hasDriverRows(List<RDD<?>> rdds) {
-    return Iterables.any(
-        Traverser.<RDD<?>>forGraph(RddReads::listUntracedParents).breadthFirst(rdds),
-        rdd -> rdd instanceof ParallelCollectionRDD || COPIES_OF_DRIVER_ROWS.contains(rdd));
+  /** Returns {@code rdds} and their ancestors, up to those whose reads are known. */
+  static Iterable<RDD<?>> traverseLineage(List<RDD<?>> rdds) {
+    return Traverser.<RDD<?>>forGraph(RddReads::listUntracedParents).breadthFirst(rdds);
   }
 
   private static List<RDD<?>> listUntracedParents(RDD<?> rdd) {

@@ -98,15 +98,35 @@ public final class ReadSet {
     findForeachBatchQuery().ifPresent(reads::addMicroBatch);
     reads.addPlan(statement.optimizedPlan());
     if (isOverwrite) {
-      CollectedReads.findReads(reads.target)
-          .map(CollectedReads::beginOverwrite)
-          .filter(unused -> new PlanInputs(statement.optimizedPlan()).hasDriverRows())
-          .filter(unused -> reads.readVersion.isEmpty())
-          .ifPresent(read -> reads.addRead(read.advanceVersion(reads.target)));
+      reads.addCollectedReads(statement.analyzed());
     }
     DeferredQueries.listAllBranches(statement.optimizedPlan())
         .forEach(branch -> reads.addDeferredQueries(statement, branch));
     return reads;
+  }
+
+  private void addCollectedReads(LogicalPlan overwrite) {
+    CollectedReads collected = CollectedReads.of(SparkSession.active());
+    collected.recordWriteAttempt(target);
+    if (readVersion.isEmpty()) {
+      collected
+          .listReads(target, DriverRows.listOrigins(overwrite))
+          .forEach(reads -> addRead(reads.union().advanceVersion(target)));
+    }
+  }
+
+  /** Returns the check of an analyzed row change or upsert that has these reads. */
+  public CollectedRowCheck createCollectedRowCheck(LogicalPlan statement) {
+    CollectedReads collected = CollectedReads.of(SparkSession.active());
+    List<CollectedReads.Reads> reads =
+        collected.listReads(target, DriverRows.listOrigins(statement));
+    if (!reads.isEmpty()) {
+      collected.recordWriteAttempt(target);
+    }
+    return new CollectedRowCheck(
+        readVersion.isPresent()
+            ? List.of()
+            : reads.stream().flatMap(scans -> scans.latestRuns().stream()).distinct().toList());
   }
 
   /** Adds the reads of a branch of a multi-insert that its optimized plan does not show. */
@@ -148,7 +168,7 @@ public final class ReadSet {
   /** Records that the commit {@code version} changed the table and validated these reads. */
   public void recordCommit(long version) {
     rddReads.forEach(read -> read.addOwnCommit(version));
-    CollectedReads.findReads(target).ifPresent(reads -> reads.addOwnCommit(version));
+    CollectedReads.of(SparkSession.active()).addOwnCommit(target, version);
     if (microBatchPlan != null) {
       microBatchPlan.setTagValue(getCommitTag(), true);
     }

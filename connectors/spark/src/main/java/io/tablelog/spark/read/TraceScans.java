@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.execution.ColumnarRule;
 import org.apache.spark.sql.execution.LocalTableScanExec;
@@ -17,6 +18,7 @@ import org.apache.spark.sql.execution.datasources.v2.BatchScanExec;
 import org.apache.spark.sql.execution.exchange.BroadcastExchangeExec;
 import org.apache.spark.util.LazyTry;
 import scala.Function0;
+import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * Makes each leaf of a physical plan record its reads on the RDD that it produces. An adaptive plan
@@ -29,12 +31,16 @@ public final class TraceScans extends ColumnarRule {
       @Override
       public SparkPlan apply(SparkPlan plan) {
         boolean hasCompleteLineage = hasCompleteLineage(plan);
-        Stream.concat(
-                Stream.of(plan),
-                hasCompleteLineage ? Stream.empty() : Seqs.stream(plan.subqueriesAll()))
-            .flatMap(query -> Seqs.stream(query.collectLeaves()))
-            .filter(leaf -> !(leaf instanceof QueryStageExec))
-            .forEach(leaf -> traceLeaf(leaf, hasCompleteLineage));
+        traceLeaves(plan, hasCompleteLineage);
+        for (SparkPlan subquery : CollectionConverters.asJava(plan.subqueriesAll())) {
+          if (hasCompleteLineage) {
+            // A subquery runs on another thread, whose stack does not show the action.
+            listLeaves(subquery)
+                .forEach(leaf -> CollectedReads.recordReads(leaf.session(), findLeafReads(leaf)));
+          } else {
+            traceLeaves(subquery, /* hasCompleteLineage= */ false);
+          }
+        }
         return plan;
       }
     };
@@ -48,11 +54,22 @@ public final class TraceScans extends ColumnarRule {
                 subquery -> subquery.children().forall(AdaptiveSparkPlanExec.class::isInstance));
   }
 
+  private static Stream<SparkPlan> listLeaves(SparkPlan plan) {
+    return Seqs.stream(plan.collectLeaves()).filter(leaf -> !(leaf instanceof QueryStageExec));
+  }
+
+  private static Set<EarlierRead> findLeafReads(SparkPlan leaf) {
+    return PlanInputs.findOptimizedPlan(leaf)
+        .map(plan -> RddReads.findPlanReads(plan, /* isMicroBatch= */ false))
+        .orElse(Set.of());
+  }
+
+  private static void traceLeaves(SparkPlan plan, boolean hasCompleteLineage) {
+    listLeaves(plan).forEach(leaf -> traceLeaf(leaf, hasCompleteLineage));
+  }
+
   private static void traceLeaf(SparkPlan leaf, boolean hasCompleteLineage) {
-    Set<EarlierRead> reads =
-        PlanInputs.findOptimizedPlan(leaf)
-            .map(plan -> RddReads.findPlanReads(plan, /* isMicroBatch= */ false))
-            .orElse(Set.of());
+    Set<EarlierRead> reads = findLeafReads(leaf);
     if (reads.isEmpty()) {
       return;
     }
@@ -72,7 +89,8 @@ public final class TraceScans extends ColumnarRule {
   private static void interceptResult(SparkPlan leaf, String fieldName, Set<EarlierRead> reads) {
     try {
       LazyTry<?> result = (LazyTry<?>) FieldUtils.readField(leaf, fieldName, true);
-      FieldUtils.writeField(leaf, fieldName, new LazyTry<>(new TracedResult(result, reads)), true);
+      FieldUtils.writeField(
+          leaf, fieldName, new LazyTry<>(new TracedResult(result, leaf.session(), reads)), true);
     } catch (IllegalAccessException e) {
       throw new IllegalStateException("Cannot replace the field SparkPlan." + fieldName, e);
     }
@@ -83,9 +101,11 @@ public final class TraceScans extends ColumnarRule {
     private static final long serialVersionUID = 1;
 
     private final LazyTry<?> result;
+    private final transient SparkSession session;
     private final transient Set<EarlierRead> reads;
 
-    TracedResult(LazyTry<?> result, Set<EarlierRead> reads) {
+    TracedResult(LazyTry<?> result, SparkSession session, Set<EarlierRead> reads) {
+      this.session = session;
       this.result = result;
       this.reads = reads;
     }
@@ -94,6 +114,8 @@ public final class TraceScans extends ColumnarRule {
     public RDD<?> apply() {
       RDD<?> rdd = (RDD<?>) result.get();
       RddReads.recordReads(rdd, reads);
+      // The action of a plan that precedes it, as after explain, shows only now.
+      CollectedReads.recordReads(session, reads);
       return rdd;
     }
   }

@@ -18,6 +18,8 @@ import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.engine.RowChange;
 import io.tablelog.spark.engine.SparkStatement;
 import io.tablelog.spark.engine.TargetDependencies;
+import io.tablelog.spark.engine.UndoneChanges;
+import io.tablelog.spark.read.CollectedRowCheck;
 import io.tablelog.spark.read.FeedTable;
 import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.session.TableVersion;
@@ -28,6 +30,7 @@ import io.tablelog.spark.write.WriteStatements;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -182,8 +185,15 @@ public final class StatementRunner implements StatementFactory {
                 removeSubqueries.apply(change),
                 TargetDependencies.NONE,
                 /* readsByKeyOrExtremum= */ false);
-    Statement statement =
+    SparkStatement statement =
         new SparkStatement(version, converted.change(), converted.dependencies(), reads);
+    if (appendConflict == null) {
+      CollectedRowCheck collectedRows = reads.createCollectedRowCheck(command.get());
+      LongConsumer versionCheck =
+          head -> collectedRows.checkCommits(version, head, new UndoneChanges(converted.change()));
+      versionCheck.accept(snapshot.getVersion());
+      statement.setVersionCheck(versionCheck);
+    }
     if (appendConflict != null
         && rerunReservation.isZero()
         && !(converted.readsByKeyOrExtremum() && reads.isEmpty())) {

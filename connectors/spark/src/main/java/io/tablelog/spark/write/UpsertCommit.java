@@ -26,6 +26,7 @@ import io.tablelog.storage.StorageException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
@@ -49,6 +50,7 @@ final class UpsertCommit {
   private final ChangeLayout layout;
   private final List<Expression> conversion;
   private final long shardByteCount;
+  private @Nullable LongConsumer versionCheck;
 
   /** Protects the uploaded chunks, and is never committed. */
   private final Append lease;
@@ -63,6 +65,11 @@ final class UpsertCommit {
     shardByteCount = options.getShardByteCount();
     lease = callInterruptibly(target.table()::beginAppend);
     DriverResources.getCurrent().runAfterExecution(this::releaseLease);
+  }
+
+  /** Lets {@code check} refuse each version that the changes would be applied to. */
+  void setVersionCheck(LongConsumer check) {
+    versionCheck = check;
   }
 
   void releaseLease() {
@@ -107,6 +114,7 @@ final class UpsertCommit {
         chunks.stream().mapToLong(ChangeChunk::byteCount).sum()
             + changeCount * layout.computeOmittedByteCount();
     if (reads.isEmpty()
+        && (versionCheck == null || chunks.isEmpty())
         && changeCount <= ShardedCommit.MAX_SERVED_CHANGE_COUNT
         && byteCount <= shardByteCount) {
       ChangeBatch changes = ChangeReducer.collectBatch(layout, table.getObjectStore(), chunks);
@@ -123,8 +131,21 @@ final class UpsertCommit {
     var shards = new SparkShards(target.getFiles(), layout, chunks, Math.toIntExact(shardCount));
     try (Transaction transaction =
         reads.isEmpty() ? table.beginTransaction() : reads.beginTransaction()) {
+      checkVersion(transaction);
       return new ShardedCommit(table, transaction, shards)
-          .commitBatch(batch, previous, () -> ReadSet.createEmpty(target).addUnchangedReads(reads));
+          .commitBatch(
+              batch,
+              previous,
+              () -> {
+                ReadSet.createEmpty(target).addUnchangedReads(reads);
+                checkVersion(transaction);
+              });
+    }
+  }
+
+  private void checkVersion(Transaction transaction) {
+    if (versionCheck != null) {
+      versionCheck.accept(transaction.getSnapshot().getVersion());
     }
   }
 

@@ -6,12 +6,29 @@ import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.CommittedBatch;
 import io.tablelog.client.PreviousBatch;
+import io.tablelog.core.schema.Field;
 import io.tablelog.sequencer.Sequencer;
+import io.tablelog.spark.convert.Expressions;
+import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.option.OptionSet;
+import io.tablelog.spark.read.CollectedRowCheck;
 import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.read.ReadVersions;
+import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.TableVersion;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.Cast;
+import org.apache.spark.sql.catalyst.expressions.EqualTo;
+import org.apache.spark.sql.catalyst.expressions.EvalMode;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.plans.JoinType;
+import org.apache.spark.sql.catalyst.plans.logical.AppendData;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
+import org.apache.spark.sql.catalyst.plans.logical.JoinHint;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.connector.catalog.SupportsV1OverwriteWithSaveAsTable;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
@@ -24,6 +41,7 @@ import org.apache.spark.sql.connector.write.WriterCommitMessage;
 import org.apache.spark.sql.connector.write.streaming.StreamingWrite;
 import org.apache.spark.sql.internal.connector.SupportsStreamingUpdateAsAppend;
 import org.jspecify.annotations.Nullable;
+import scala.Option;
 
 /**
  * A batch write, or one micro-batch of a streaming write, whose rows are changes by primary key.
@@ -74,8 +92,44 @@ public final class UpsertWrite
     ReplayChecks.checkNewWrite(target.table(), batch);
     PreviousBatch previous = callInterruptibly(() -> batch.map(this::findPredecessor)).orElse(null);
     ReadSet reads = ReadSet.findUpsertReads(target, info.options());
-    return new ChangeBatchWrite(
-        new UpsertCommit(target, options, info.schema(), reads), batch, previous);
+    UpsertCommit commit = new UpsertCommit(target, options, info.schema(), reads);
+    LogicalPlan statement = DriverResources.getCurrent().findExecution().orElseThrow().analyzed();
+    CollectedRowCheck collectedRows = reads.createCollectedRowCheck(statement);
+    if (!collectedRows.isEmpty()) {
+      commit.setVersionCheck(
+          version ->
+              collectedRows.checkCommits(
+                  target, version, changes -> selectWrittenKeys(statement, changes)));
+    }
+    return new ChangeBatchWrite(commit, batch, previous);
+  }
+
+  /** Returns empty for a multi-insert, in whose analyzed plan this write cannot be identified. */
+  private Optional<LogicalPlan> selectWrittenKeys(LogicalPlan statement, LogicalPlan changes) {
+    if (!(statement instanceof AppendData append)) {
+      return Optional.empty();
+    }
+    List<Expression> equalities = new ArrayList<>();
+    for (Field field : target.getDefinition().getKeyFields()) {
+      Attribute stored = Expressions.findColumn(changes, field.name()).orElse(null);
+      List<Attribute> written =
+          Seqs.stream(append.query().output())
+              .filter(column -> column.name().equalsIgnoreCase(field.name()))
+              .toList();
+      if (stored == null || written.size() != 1) {
+        return Optional.empty();
+      }
+      equalities.add(
+          new EqualTo(
+              stored, new Cast(written.get(0), stored.dataType(), Option.empty(), EvalMode.TRY())));
+    }
+    return Optional.of(
+        new Join(
+            changes,
+            append.query(),
+            JoinType.apply("leftsemi"),
+            Option.apply(Expressions.combineConjuncts(equalities.stream())),
+            JoinHint.NONE()));
   }
 
   /** Batch numbers may have gaps, but a batch must not overwrite the changes of a higher one. */

@@ -1,5 +1,6 @@
 package io.tablelog.planner.engine;
 
+import io.tablelog.client.Change;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
@@ -44,6 +45,9 @@ public interface Statement extends AutoCloseable {
   default Optional<SourceCondition> findSourceCondition() {
     return Optional.empty();
   }
+
+  /** Throws if the statement must not catch up with {@code commits}, which overlap its reads. */
+  default void checkCommits(List<Change> commits) {}
 
   /** Returns whether a compaction also changes the result of {@link #getOtherReads}. */
   default boolean dependsOnFileLayout() {

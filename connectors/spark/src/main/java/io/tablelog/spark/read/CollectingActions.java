@@ -1,0 +1,80 @@
+package io.tablelog.spark.read;
+
+import io.tablelog.spark.session.DriverResources;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.expressions.Alias;
+import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression;
+import org.apache.spark.sql.catalyst.expressions.aggregate.Count;
+import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
+import org.apache.spark.sql.catalyst.plans.logical.GlobalLimit;
+import org.apache.spark.sql.catalyst.plans.logical.LocalLimit;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.classic.Dataset;
+import org.apache.spark.sql.execution.QueryExecution;
+
+/**
+ * Recognizes the actions that pass a query's values to the program. Spark reports the name of an
+ * action only after it has ended, and asynchronously, so this inspects the call stack.
+ */
+final class CollectingActions {
+  /** The actions of an RDD are not visible, so its creation counts. */
+  private static final Pattern DATASET_METHOD =
+      Pattern.compile(
+          "collect|head|tail|toLocalIterator|toPythonIterator|materializedRdd|javaToPython");
+
+  private static final String SPARK_CONNECT_METHOD = "processAsArrowBatches";
+
+  private CollectingActions() {}
+
+  /** Returns the operators and result columns of the query, if this thread is in such an action. */
+  static Optional<String> findQueryId() {
+    if (!isCollectingRows()) {
+      return Optional.empty();
+    }
+    LogicalPlan query =
+        DriverResources.getCurrent().findExecution().map(QueryExecution::analyzed).orElse(null);
+    if (query == null) {
+      return Optional.of("");
+    }
+    return returnsOnlyCounts(query) ? Optional.empty() : Optional.of(describeQuery(query));
+  }
+
+  /** Omits the columns of relations, which an ALTER TABLE changes, and the ids of expressions. */
+  private static String describeQuery(LogicalPlan query) {
+    return query.map(LogicalPlan::nodeName).mkString(",") + List.of(query.schema().fieldNames());
+  }
+
+  private static boolean isCollectingRows() {
+    List<StackWalker.StackFrame> frames = StackWalker.getInstance().walk(Stream::toList);
+    List<String> datasetMethods =
+        frames.stream()
+            .filter(frame -> frame.getClassName().equals(Dataset.class.getName()))
+            .map(StackWalker.StackFrame::getMethodName)
+            .toList();
+    // The action show gets its text through getRows.
+    return !datasetMethods.contains("getRows")
+        && (datasetMethods.stream().anyMatch(DATASET_METHOD.asPredicate())
+            || frames.stream()
+                .anyMatch(frame -> frame.getMethodName().equals(SPARK_CONNECT_METHOD)));
+  }
+
+  /** Spark Connect implements count and isEmpty by collecting such a query. */
+  private static boolean returnsOnlyCounts(LogicalPlan query) {
+    if (query instanceof GlobalLimit || query instanceof LocalLimit) {
+      return returnsOnlyCounts(query.children().head());
+    }
+    return query.output().isEmpty()
+        || (query instanceof Aggregate aggregate
+            && aggregate.groupingExpressions().isEmpty()
+            && aggregate
+                .aggregateExpressions()
+                .forall(
+                    column ->
+                        column instanceof Alias alias
+                            && alias.child() instanceof AggregateExpression call
+                            && call.aggregateFunction() instanceof Count));
+  }
+}
