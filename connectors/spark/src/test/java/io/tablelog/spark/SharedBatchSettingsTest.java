@@ -1,9 +1,8 @@
 package io.tablelog.spark;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tablelog.testing.KnownBugs;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.TimeoutException;
 import org.apache.spark.api.java.function.VoidFunction2;
@@ -46,12 +45,49 @@ class SharedBatchSettingsTest extends StreamFixture {
               barrier.await(2, MINUTES);
             });
     second.awaitTermination();
-    first.awaitTermination();
 
-    var output = catalog.loadTable("output");
-    KnownBugs.expectFailure(
-        "spark-connect-streams-share-batch-settings",
-        () -> assertThat(output.findLastBatch("second")).isEmpty());
+    assertThatThrownBy(first::awaitTermination).hasStackTraceContaining("a session of its own");
+    assertOutput();
+  }
+
+  @Test
+  void acceptsOptionsAndTheSettingsOfAnUnsharedSession() throws Exception {
+    CyclicBarrier barrier = new CyclicBarrier(2);
+    StreamingQuery withOptions =
+        startQuery(
+            "options",
+            (rows, epoch) -> {
+              barrier.await(2, MINUTES);
+              spark
+                  .range(1)
+                  .selectExpr("id", "'a' p")
+                  .writeTo("output")
+                  .option("writer-id", "options")
+                  .option("batch-number", epoch)
+                  .append();
+              barrier.await(2, MINUTES);
+            });
+    StreamingQuery withClone =
+        startQuery(
+            "clone",
+            (rows, epoch) -> {
+              barrier.await(2, MINUTES);
+              rows.sparkSession().conf().set("spark.tablelog.writerId", "clone");
+              rows.sparkSession().conf().set("spark.tablelog.batchNumber", epoch);
+              rows.writeTo("output").append();
+              barrier.await(2, MINUTES);
+            });
+    withOptions.awaitTermination();
+    withClone.awaitTermination();
+    startQuery(
+            "single",
+            (rows, epoch) -> {
+              setBatchId("single", epoch);
+              runSql("INSERT INTO output VALUES (4, 'a')");
+            })
+        .awaitTermination();
+
+    assertOutput("0", "1", "2", "3", "4");
   }
 
   private void setBatchId(String writerId, long batchNumber) {

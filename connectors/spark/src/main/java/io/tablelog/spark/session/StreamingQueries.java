@@ -65,6 +65,24 @@ public final class StreamingQueries {
                     .map(queryId -> queries.get(UUID.fromString(queryId))));
   }
 
+  /**
+   * Returns another foreachBatch query of the active session, if this thread's function uses that
+   * session and not its query's clone. Spark Connect gives every function the client's session.
+   */
+  public static Optional<StreamExecution> findQuerySharingSettings() {
+    SparkSession session = SparkSession.active();
+    return findCurrentQuery()
+        .filter(query -> usesForeachBatch(query) && isRunningMicroBatch(query))
+        .filter(query -> !session.equals(query.sparkSessionForStream()))
+        .flatMap(
+            query ->
+                session.sharedState().activeStreamingQueries().values().stream()
+                    .filter(other -> !other.id().equals(query.id()))
+                    .filter(other -> usesForeachBatch(other) && other.isActive())
+                    .filter(other -> session.equals(other.sparkSession()))
+                    .findAny());
+  }
+
   /** Returns the application's queries that are running their foreachBatch function. */
   public static Stream<StreamExecution> listForeachBatchQueries() {
     return SparkSession.active().sharedState().activeStreamingQueries().values().stream()

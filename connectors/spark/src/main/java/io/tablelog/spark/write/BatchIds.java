@@ -132,11 +132,21 @@ public final class BatchIds {
 
   static Optional<BatchId> findBatchId(Map<String, String> options) {
     return parseBatchId("write option", selectBatchOptions(options))
-        .or(() -> parseBatchId(PREFIX + "* setting", listSettings(PREFIX)))
-        .or(
-            () ->
-                parseBatchId(
-                    DELTA_PREFIX + "* setting", selectBatchOptions(listSettings(DELTA_PREFIX))));
+        .or(() -> parseSettings(PREFIX, listSettings(PREFIX)))
+        .or(() -> parseSettings(DELTA_PREFIX, selectBatchOptions(listSettings(DELTA_PREFIX))));
+  }
+
+  private static Optional<BatchId> parseSettings(String prefix, Map<String, String> settings) {
+    if (!settings.isEmpty()) {
+      StreamingQueries.findQuerySharingSettings()
+          .ifPresent(
+              other -> {
+                throw new IllegalStateException(
+                    "This foreachBatch function names its batch with the %s* settings of a session that it shares with the function of query %s, which can change them. Use the write options writer-id and batch-number; or use the session of the function's DataFrame, and with Spark Connect start each stream in a session of its own"
+                        .formatted(prefix, other.id()));
+              });
+    }
+    return parseBatchId(prefix + "* setting", settings);
   }
 
   private static Optional<BatchId> parseBatchId(String kind, Map<String, String> input) {
