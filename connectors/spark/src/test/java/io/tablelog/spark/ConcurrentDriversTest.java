@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.testing.KnownBugs;
-import java.nio.file.Path;
-import org.apache.commons.io.FileUtils;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.streaming.checkpointing.FileContextBasedCheckpointFileManager;
+import org.apache.spark.sql.streaming.StreamingQueryException;
 import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -24,12 +24,16 @@ class ConcurrentDriversTest extends StreamFixture {
   private static final String FIRST_KEY = "id + 100 + floor(rand())";
   private static final String SECOND_KEY = "id + 200 + floor(rand())";
 
+  private static final String FAILING_OUTPUT = "CAST(raise_error('Injected failure') AS BIGINT)";
+
   private boolean usesFunction;
+  private String writerId = "w";
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void refusesTheStateOfTheDriverThatLostTheCommit(boolean usesFunction) throws Exception {
     this.usesFunction = usesFunction;
+    useSparkFileManager();
     commitInOtherDriver(FIRST_KEY);
     for (int run = 0; run < 2; run++) {
       assertThatThrownBy(() -> deduplicateKeys(spark, "run_hook(%s)".formatted(SECOND_KEY)))
@@ -51,22 +55,89 @@ class ConcurrentDriversTest extends StreamFixture {
     assertOutput("1", "2", "3", "4");
   }
 
-  /** The copy stands for the tasks of a driver that dies before it reaches its commit. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheStateOfALaterDriverFromTheTasksOfAnEarlierOne(boolean usesFunction)
+      throws Exception {
+    this.usesFunction = usesFunction;
+    failBesideCommittingDriver();
+    assertOutput("101", "102", "103");
+  }
+
   @Test
-  void ignoresTheStateOfADriverThatDiesBeforeItsCommit() throws Exception {
-    Path state = directory.resolve("checkpoint/state");
-    Path otherState = directory.resolve("other-state");
-    deduplicateKeys(spark, SECOND_KEY);
-    FileUtils.copyDirectory(state.toFile(), otherState.toFile());
-    deleteCheckpoint();
-    runSql("DROP TABLE output", "CREATE TABLE output (id BIGINT, p STRING)");
-    deduplicateKeys(spark, FIRST_KEY);
-    deleteFromCheckpoint("commits/0");
-    FileUtils.copyDirectory(otherState.toFile(), state.toFile());
+  void keepsThatStateWithAnotherFileManager() throws Exception {
+    useSparkFileManager();
+    failBesideCommittingDriver();
+    KnownBugs.expectFailure(
+        "spark-second-driver-replaces-state",
+        "unexpected:  \\[\"101\"\\]",
+        () -> assertOutput("101", "102", "103"));
+  }
+
+  /** A driver runs its stateful stage after another has committed, and dies before its commit. */
+  private void failBesideCommittingDriver() throws Exception {
+    commitInOtherDriver(FIRST_KEY);
+    assertThatThrownBy(
+            () -> deduplicateKeys(spark, "run_hook(%s)".formatted(SECOND_KEY), FAILING_OUTPUT))
+        .isInstanceOf(StreamingQueryException.class);
     runSql("INSERT INTO input VALUES (1, 'a')");
     deduplicateKeys(spark, FIRST_KEY);
-    KnownBugs.expectFailure(
-        "spark-second-driver-replaces-state", () -> assertOutput("101", "102", "103"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesTheStateOfALaterDriverThatDiesBeforeItsCommit(boolean usesFunction) throws Exception {
+    this.usesFunction = usesFunction;
+    SparkSession other = createSessionWithOwnQueries();
+    registerHook(
+        () -> {
+          SparkSession.setActiveSession(other);
+          assertThatThrownBy(() -> deduplicateKeys(other, SECOND_KEY, FAILING_OUTPUT))
+              .hasStackTraceContaining("Injected failure");
+        });
+
+    assertThatThrownBy(() -> deduplicateKeys(spark, FIRST_KEY, "run_hook(id)"))
+        .hasStackTraceContaining("Another driver is running micro-batch 0");
+    assertThatThrownBy(() -> deduplicateKeys(spark, FIRST_KEY))
+        .hasStackTraceContaining(INEXACT_REPLAY_ERROR);
+    acceptInexactReplay(0);
+    deduplicateKeys(spark, FIRST_KEY);
+    runSql("INSERT INTO input VALUES (1, 'a')");
+    deduplicateKeys(spark, FIRST_KEY);
+    assertOutput("101", "102", "103");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheStateOfTheLastOfSeveralAttempts(boolean usesFunction) throws Exception {
+    this.usesFunction = usesFunction;
+    for (int run = 0; run < 2; run++) {
+      assertThatThrownBy(() -> deduplicateKeys(spark, SECOND_KEY, FAILING_OUTPUT))
+          .hasStackTraceContaining("Injected failure");
+    }
+    deduplicateKeys(spark, FIRST_KEY);
+    deleteFromCheckpoint("commits/0");
+    runSql("INSERT INTO input VALUES (1, 'a')");
+    deduplicateKeys(spark, FIRST_KEY);
+    // The last epoch is planned again, and replaces the state files of its former attempt.
+    deleteFromCheckpoint("commits/1", "offsets/1");
+    runSql("INSERT INTO input VALUES (4, 'a')");
+    writerId = "rewound";
+    deduplicateKeys(spark, FIRST_KEY);
+
+    assertOutput("101", "102", "103", "104");
+    assertThat(directory.resolve("checkpoint/tablelog-state-attempts").toFile().list())
+        .filteredOn(name -> !name.startsWith("."))
+        .containsExactly("1-0");
+  }
+
+  /** Spark's manager lets every task replace a state file. */
+  private void useSparkFileManager() {
+    spark
+        .conf()
+        .set(
+            "spark.sql.streaming.checkpointFileManagerClass",
+            FileContextBasedCheckpointFileManager.class.getName());
   }
 
   /** Makes the hook run a driver that commits to the table, but not to Spark's commit log. */
@@ -85,18 +156,30 @@ class ConcurrentDriversTest extends StreamFixture {
   }
 
   private void deduplicateKeys(SparkSession session, String key) throws Exception {
+    deduplicateKeys(session, key, "id");
+  }
+
+  /** The expression {@code outputId} runs in a stage that follows the stateful one. */
+  private void deduplicateKeys(SparkSession session, String key, String outputId) throws Exception {
     var writer =
         createWriter(
                 session
                     .readStream()
                     .table("input")
                     .selectExpr(key + " AS id", "p")
-                    .dropDuplicates())
+                    .dropDuplicates()
+                    .repartition(1)
+                    .selectExpr(outputId + " + floor(rand()) AS id", "p"))
             .trigger(Trigger.AvailableNow());
     VoidFunction2<Dataset<Row>, Long> append =
         (rows, epoch) ->
-            rows.writeTo("output").option("writer-id", "w").option("batch-number", epoch).append();
-    (usesFunction ? writer.foreachBatch(append).start() : writer.toTable("output"))
+            rows.writeTo("output")
+                .option("writer-id", writerId)
+                .option("batch-number", epoch)
+                .append();
+    (usesFunction
+            ? writer.foreachBatch(append).start()
+            : writer.option("writer-id", writerId).toTable("output"))
         .awaitTermination();
   }
 }

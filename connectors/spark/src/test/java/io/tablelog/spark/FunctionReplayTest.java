@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tablelog.testing.KnownBugs;
 import java.util.function.UnaryOperator;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
@@ -160,16 +159,47 @@ class FunctionReplayTest extends StreamFixture {
         .containsExactlyInAnyOrder("1", "2", "3");
   }
 
-  @Test
-  void refusesAFunctionThatSkipsItsRemainingWrite() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAFunctionThatSkipsItsRemainingWrite(boolean isInStream) throws Exception {
     String path = directory.resolve("parquet").toString();
     spark.table("users").write().parquet(path);
-    functionTransform =
-        rows -> rows.select("id").join(rows.sparkSession().read().parquet(path), "id", "left");
+    setTransform(
+        isInStream,
+        rows -> rows.select("id").join(rows.sparkSession().read().parquet(path), "id", "left"));
     skipsEmptyWrite = true;
     failAfterFirstWrite();
     spark.table("input").write().mode("overwrite").parquet(path);
-    KnownBugs.expectFailure("spark-replay-skips-remaining-write", this::assertRefusalUntilAccepted);
+    assertRefusalUntilAccepted();
+  }
+
+  @Test
+  void refusesAFunctionThatSkipsAWriteAfterItsDimensionWasReplaced() throws Exception {
+    streamTransform = FunctionReplayTest::joinUsers;
+    skipsEmptyWrite = true;
+    failAfterFirstWrite();
+    runSql("REPLACE TABLE users AS SELECT id, p, 1 AS added FROM input");
+    assertRefusalUntilAccepted();
+  }
+
+  @Test
+  void resumesAFunctionThatHadReturnedWithoutItsSecondWrite() throws Exception {
+    streamTransform = rows -> rows.selectExpr("id", "uuid() p");
+    skipsEmptyWrite = true;
+    routeRows(false);
+    deleteFromCheckpoint("commits/0");
+    routeRows(false);
+    assertThat(queryRows("SELECT id FROM matched")).containsExactlyInAnyOrder("1", "2", "3");
+  }
+
+  @Test
+  void resumesAFunctionWithRandomValuesThatTestsNoRows() throws Exception {
+    streamTransform = rows -> rows.selectExpr("id", "uuid() p");
+    // The second write is a duplicate of the first, so none remains after the failure.
+    secondTable = firstTable;
+    failAfterFirstWrite();
+    routeRows(false);
+    assertThat(queryRows("SELECT id FROM matched")).containsExactlyInAnyOrder("1", "2", "3");
   }
 
   private void setTransform(boolean isInStream, UnaryOperator<Dataset<Row>> transform) {

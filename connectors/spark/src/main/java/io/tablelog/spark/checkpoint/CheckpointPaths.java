@@ -10,6 +10,7 @@ final class CheckpointPaths {
       Pattern.compile(
           "/((offsets|commits|_spark_metadata|sources/\\d+)/\\d+(\\.compact)?"
               + "|\\d+(_[^/]+)?\\.(delta|snapshot|changelog|zip)(\\.crc)?"
+              + "|tablelog-state-attempts/\\d+-\\d+"
               + "|metadata|_metadata/schema|tablelog-sink|tablelog-foreach-batch)$");
 
   private CheckpointPaths() {}

@@ -25,7 +25,9 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathFilter;
 import org.apache.spark.sql.execution.streaming.checkpointing.CheckpointFileManager;
+import org.apache.spark.sql.execution.streaming.checkpointing.CheckpointFileManager.CancellableFSDataOutputStream;
 import org.apache.spark.sql.execution.streaming.checkpointing.FileContextBasedCheckpointFileManager;
+import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,9 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
   private final @Nullable CheckpointBucket bucket;
   private final @Nullable DriverFence fence;
   private final Supplier<CheckpointFileManager> sparkManager;
+
+  /** The run of the query, which Spark tells only the managers of state stores. */
+  private @Nullable String runId;
 
   /**
    * Maps the offset log to the successor of the last entry that this manager wrote, which the fence
@@ -58,6 +63,7 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
   /** Spark calls this constructor, with the directory or file that the manager is for. */
   public StoreCheckpointFileManager(Path root, Configuration configuration) {
     this(root, configuration, S3aAccess.findAccess(root, configuration).orElse(null));
+    runId = configuration.get(StreamExecution.RUN_ID_KEY());
   }
 
   private StoreCheckpointFileManager(
@@ -113,9 +119,7 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
                 () ->
                     overwrites
                         ? SpooledFileStream.openStream(
-                            file ->
-                                store.uploadFile(
-                                    path, file, () -> StateFiles.checkReplacement(store, path)))
+                            file -> store.uploadFile(path, file, () -> checkReplacement(path)))
                         : openWithSpark.get()),
         openWithSpark);
   }
@@ -144,7 +148,7 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
 
   private void replaceFile(CheckpointBucket store, Path path, byte[] content) throws IOException {
     try {
-      store.replaceFile(path, content, () -> StateFiles.checkReplacement(store, path));
+      store.replaceFile(path, content, () -> checkReplacement(path));
     } catch (StorageException e) {
       if (!CheckpointBucket.refusesCondition(e)) {
         throw e;
@@ -167,7 +171,14 @@ public final class StoreCheckpointFileManager implements CheckpointFileManager {
       // Hadoop requires the parent, which mkdirs may have skipped.
       sparkManager.get().mkdirs(path.getParent());
     }
-    return sparkManager.get().createAtomic(path, overwrites);
+    CancellableFSDataOutputStream output = sparkManager.get().createAtomic(path, overwrites);
+    return overwrites && StateFiles.isStateFile(path)
+        ? new CheckedFileStream(output, () -> checkReplacement(path))
+        : output;
+  }
+
+  private void checkReplacement(Path path) {
+    StateFiles.checkReplacement(this, path, runId);
   }
 
   private void writeWithSpark(Path path, byte[] content, boolean overwrites) throws IOException {

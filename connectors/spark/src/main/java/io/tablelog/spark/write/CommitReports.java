@@ -32,6 +32,9 @@ public final class CommitReports {
   }
 
   static void storeCommit(Committed committed) {
+    if (!committed.duplicate()) {
+      KeepCommittedState.recordCommit();
+    }
     SQLConf settings = SparkSession.active().sessionState().conf();
     settings.unsetConf(ReadVersions.SETTING);
     describeCommit(committed)

@@ -29,7 +29,10 @@ final class FunctionInputs {
   private static final CheckpointFile<Content> FILE =
       new CheckpointFile<>("tablelog-function-inputs", Content.class);
 
-  record Content(String microBatchId, List<Entry> entries) {}
+  /**
+   * @param hasReturned whether an attempt's function has returned, so that no write remains
+   */
+  record Content(String microBatchId, List<Entry> entries, boolean hasReturned) {}
 
   /** The inputs that preceded {@code write}. They bind every replay once it is committed. */
   record Entry(
@@ -48,6 +51,8 @@ final class FunctionInputs {
   private final SetMultimap<String, String> originalContentIdsByName = HashMultimap.create();
 
   private final ReadDirectories directories;
+  private boolean hasRetainedQuery;
+  private boolean hasOriginalReturn;
 
   FunctionInputs(ReadDirectories directories) {
     this.directories = directories;
@@ -55,12 +60,11 @@ final class FunctionInputs {
 
   /** Loads the inputs of the writes that earlier attempts have committed. */
   synchronized void loadOriginalInputs(StreamExecution query) {
-    List<Entry> storedEntries =
+    Optional<Content> stored =
         FILE.readContent(query)
-            .filter(content -> content.microBatchId().equals(MicroBatch.of(query).getSourceId()))
-            .map(Content::entries)
-            .orElse(List.of());
-    for (Entry entry : storedEntries) {
+            .filter(content -> content.microBatchId().equals(MicroBatch.of(query).getSourceId()));
+    hasOriginalReturn = stored.filter(Content::hasReturned).isPresent();
+    for (Entry entry : stored.map(Content::entries).orElse(List.of())) {
       if (entry.write().mayBeCommitted()) {
         entries.add(entry);
         originalVersionsByRead.putAll(entry.versionsByRead());
@@ -85,9 +89,32 @@ final class FunctionInputs {
               Map.copyOf(versionsByRead),
               directories.getCurrentDirectories(),
               Set.copyOf(inputs)));
-      FILE.writeContent(
-          query, new Content(MicroBatch.of(query).getSourceId(), entries), /* overwrites= */ true);
+      storeContent(query, /* hasReturned= */ false);
     }
+  }
+
+  /** Records the function's return, if a replay could be refused for a skipped write. */
+  synchronized void storeReturn(StreamExecution query, boolean hasStaticReads) {
+    if (!entries.isEmpty() || (hasStaticReads && !writesByLocation.isEmpty())) {
+      storeContent(query, /* hasReturned= */ true);
+    }
+  }
+
+  private void storeContent(StreamExecution query, boolean hasReturned) {
+    FILE.writeContent(
+        query,
+        new Content(MicroBatch.of(query).getSourceId(), entries, hasReturned),
+        /* overwrites= */ true);
+  }
+
+  /** Records a query whose result the function gets. */
+  synchronized void recordRetainedQuery() {
+    hasRetainedQuery = true;
+  }
+
+  /** Returns whether a query's result can have made the function skip a write that remains. */
+  synchronized boolean maySkipWrite() {
+    return hasRetainedQuery && !hasOriginalReturn;
   }
 
   synchronized void recordUnversionedInputs(LogicalPlan plan) {

@@ -1,5 +1,7 @@
 package io.tablelog.spark.write;
 
+import static io.tablelog.spark.session.Interrupts.runInterruptibly;
+
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.StreamingQueries;
@@ -42,6 +44,13 @@ public final class KeepCommittedState extends ColumnarRule {
       if (!isStateful(plan)) {
         return plan;
       }
+      // The entries of a former micro-batch would make this one's tasks fail.
+      StreamingQueries.findCurrentQuery()
+          .filter(
+              query ->
+                  query.sink() instanceof SinkRun.SinkTable
+                      || StreamingQueries.usesForeachBatch(query))
+          .ifPresent(query -> runInterruptibly(() -> StateAttempts.of(query)));
       if (plan instanceof WriteToDataSourceV2Exec sink
           && sink.batchWrite()
               instanceof org.apache.spark.sql.execution.streaming.sources.MicroBatchWrite batch
@@ -50,7 +59,7 @@ public final class KeepCommittedState extends ColumnarRule {
         SparkPlan input =
             new ReplayInputExec(
                 sink.query(),
-                child -> write.isDuplicate() ? executeDuplicate(child) : child.execute());
+                child -> write.isDuplicate() ? executeDuplicate(child) : executeOperators(child));
         return plan.withNewChildren(Seqs.collect(Stream.of(input)));
       }
       return StreamingQueries.findCurrentQuery()
@@ -71,7 +80,29 @@ public final class KeepCommittedState extends ColumnarRule {
       return input.session().sparkContext().emptyRDD(ClassTag.apply(InternalRow.class));
     }
     new StateRecomputation(StreamingQueries.getCurrentQuery(), input).checkRecomputation();
+    return executeOperators(input);
+  }
+
+  private static RDD<InternalRow> executeOperators(SparkPlan input) {
+    StreamExecution query = StreamingQueries.getCurrentQuery();
+    if (MicroBatch.of(query).replayed()) {
+      new StateRecomputation(query, input).beginReplay();
+    }
     return input.execute();
+  }
+
+  /** Must follow each commit that is no duplicate. It does nothing outside a stateful stream. */
+  static void recordCommit() {
+    StreamExecution query =
+        StreamingQueries.findCurrentQuery()
+            .filter(StreamingQueries::isRunningMicroBatch)
+            .orElse(null);
+    if (query != null
+        && (query.sink() instanceof SinkRun.SinkTable || ReplayChecks.of(query).hasNewWrite())
+        && hasStoredState(query.lastExecution().executedPlan())) {
+      runInterruptibly(
+          new StateRecomputation(query, query.lastExecution().executedPlan())::recordCommit);
+    }
   }
 
   private static void advanceWatermarks(SparkPlan input) {
@@ -103,6 +134,7 @@ public final class KeepCommittedState extends ColumnarRule {
       execution.toRdd().count();
       return;
     }
+    new StateRecomputation(query, input).recordCommit();
     advanceWatermarks(input);
     // Spark fails a micro-batch of foreachBatch unless each state store has reported its version.
     StateStoreCoordinatorRef coordinator = query.sparkSession().streams().stateStoreCoordinator();

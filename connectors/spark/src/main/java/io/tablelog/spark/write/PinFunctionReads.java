@@ -38,6 +38,9 @@ public final class PinFunctionReads extends Rule<LogicalPlan> {
     FunctionInputs inputs = ReplayChecks.of(query).getFunctionInputs();
     inputs.recordUnversionedInputs(plan);
     boolean isRetained = !plan.exists(Command.class::isInstance);
+    if (isRetained) {
+      inputs.recordRetainedQuery();
+    }
     List<LogicalPlan> targets = listRowChangeTargets(plan);
     return plan.transformUpWithSubqueries(
         PartialFunction.fromFunction(

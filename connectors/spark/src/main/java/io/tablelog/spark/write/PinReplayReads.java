@@ -50,6 +50,7 @@ public final class PinReplayReads extends Rule<LogicalPlan> {
     if (query == null) {
       return plan;
     }
+    FunctionReturns.interceptReturns(query);
     MicroBatch batch = MicroBatch.of(query);
     ReplayChecks checks = ReplayChecks.of(query);
     boolean pinsReads = batch.replayed() && !checks.acceptsInexactReplay();

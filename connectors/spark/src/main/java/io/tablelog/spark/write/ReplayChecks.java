@@ -46,6 +46,7 @@ final class ReplayChecks {
   private final FunctionInputs functionInputs = new FunctionInputs(directories);
   private final List<StaticReads.Write> storedWrites = new ArrayList<>();
   private volatile boolean areStoredReadsFinal;
+  private volatile boolean hasNewWrite;
 
   private ReplayChecks(StreamExecution query) {
     microBatchName = query.id() + "/" + query.getLatestExecutionContext().batchId();
@@ -90,11 +91,24 @@ final class ReplayChecks {
           }
           if (batch.isPresent()) {
             StaticReads.Write write = StaticReads.Write.of(catalog, reference, batch.get());
+            checks.hasNewWrite = true;
             checks.storeReads(query, write);
             checks.functionInputs.storeInputs(query, write);
           }
           checks.functionInputs.recordWrite(location, batch);
         });
+  }
+
+  /**
+   * Must follow the function's return. A function that tests its rows, as with isEmpty, can have
+   * skipped a write for which the attempt with the first commit had rows.
+   */
+  void checkReturn(StreamExecution query) {
+    if (functionInputs.maySkipWrite()) {
+      checkOriginalVersions();
+      checkFunctionInputs();
+      functionInputs.storeReturn(query, /* hasStaticReads= */ !readVersionsByTable.isEmpty());
+    }
   }
 
   ReadDirectories getDirectories() {
@@ -115,7 +129,7 @@ final class ReplayChecks {
                         .formatted(name)));
     for (String location : ambiguousTables) {
       refuseReplay(
-          "the function read several versions of table %s before a committed write, and a write remains"
+          "the function read several versions of table %s before a committed write, and a write may remain"
               .formatted(location));
     }
   }
@@ -160,12 +174,21 @@ final class ReplayChecks {
     return Warehouse.resolveTableLocation(table.getCatalog(), table.getName());
   }
 
-  private void checkReads(String targetLocation) {
+  private void checkOriginalVersions() {
     for (String location : directories.listRenamedTables()) {
       refuseReplay(
           "a committed write got its rows before a rename changed which table %s is"
               .formatted(location));
     }
+    unavailableVersionsByTable.forEach(
+        (location, version) ->
+            refuseReplay(
+                "a committed write got its rows from version %s of table %s, which has expired, was replaced, or has other columns"
+                    .formatted(version, location)));
+  }
+
+  private void checkReads(String targetLocation) {
+    checkOriginalVersions();
     Long unreadVersion = unreadVersionsByTable.get(targetLocation);
     if (unreadVersion != null) {
       refuseReplay(
@@ -176,11 +199,6 @@ final class ReplayChecks {
     if (unreadHead != null) {
       checkUnchangedReads(unreadHead);
     }
-    unavailableVersionsByTable.forEach(
-        (location, version) ->
-            refuseReplay(
-                "a committed write got its rows from version %s of table %s, which has expired, was replaced, or has other columns"
-                    .formatted(version, location)));
     for (String location : tablesReadAtHead) {
       if (committedTables.contains(location)) {
         refuseReplay(
@@ -209,6 +227,11 @@ final class ReplayChecks {
   void recordOwnCommit(Table table, BatchId batch) {
     committedTables.add(getLocation(table));
     functionInputs.recordWrite(getLocation(table), Optional.of(batch));
+  }
+
+  /** Returns whether this attempt's function has begun a write with a batch id. */
+  boolean hasNewWrite() {
+    return hasNewWrite;
   }
 
   boolean hasOwnCommit() {

@@ -4,6 +4,8 @@ import io.tablelog.spark.session.VersionedTable;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
+import java.time.Instant;
+import java.util.function.Predicate;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Expression;
@@ -36,25 +38,34 @@ final class StateRecomputation {
   private final ReplayChecks checks;
   private final boolean mayDiffer;
 
+  /** Like {@link #mayDiffer}, for an attempt that may yet begin. */
+  private final boolean mayDifferLater;
+
   StateRecomputation(StreamExecution query, SparkPlan input) {
     MicroBatch batch = MicroBatch.of(query);
     this.query = query;
     checks = ReplayChecks.of(query);
-    mayDiffer =
-        input.exists(node -> node instanceof StateStoreWriter && !isRepeatable(node, batch));
+    mayDiffer = hasUnrepeatableState(input, batch::mayPrecedeCommit);
+    mayDifferLater = hasUnrepeatableState(input, commitTime -> true);
   }
 
-  private static boolean isRepeatable(SparkPlan plan, MicroBatch batch) {
+  private static boolean hasUnrepeatableState(SparkPlan input, Predicate<Instant> mayHaveChanged) {
+    return input.exists(
+        node -> node instanceof StateStoreWriter && !isRepeatable(node, mayHaveChanged));
+  }
+
+  /** {@code mayHaveChanged} tests a static table by the time of its last commit. */
+  private static boolean isRepeatable(SparkPlan plan, Predicate<Instant> mayHaveChanged) {
     if (plan.expressions().exists(expression -> !isDeterministic(expression))
-        || plan.subqueries().exists(subquery -> !isRepeatable(subquery, batch))) {
+        || plan.subqueries().exists(subquery -> !isRepeatable(subquery, mayHaveChanged))) {
       return false;
     } else if (plan instanceof ReusedExchangeExec reused) {
-      return isRepeatable(reused.child(), batch);
+      return isRepeatable(reused.child(), mayHaveChanged);
     } else if (plan instanceof BatchScanExec scan && scan.table() instanceof VersionedTable table) {
       return table.getTableVersion().timeTravel()
-          || !batch.mayPrecedeCommit(table.getTableVersion().snapshot().getTimestamp());
+          || !mayHaveChanged.test(table.getTableVersion().snapshot().getTimestamp());
     } else if (plan.children().nonEmpty()) {
-      return plan.children().forall(child -> isRepeatable(child, batch));
+      return plan.children().forall(child -> isRepeatable(child, mayHaveChanged));
     }
     return plan instanceof LocalTableScanExec
         || plan instanceof RangeExec
@@ -78,6 +89,25 @@ final class StateRecomputation {
     }
   }
 
+  /** Must precede the tasks of a replay. */
+  void beginReplay() {
+    StateAttempts attempts = StateAttempts.of(query);
+    if (attempts.isCommittedByOtherRun()) {
+      checkRecomputation();
+    }
+    if (mayDifferLater || !attempts.isEmpty()) {
+      attempts.beginReplay();
+    }
+  }
+
+  /** Must follow the commit of output that belongs to the stored state. */
+  void recordCommit() {
+    StateAttempts attempts = StateAttempts.of(query);
+    if (mayDifferLater || !attempts.isEmpty()) {
+      attempts.recordCommit();
+    }
+  }
+
   /** Like {@link #checkRecomputation}, after the tasks have run. A restart is refused as well. */
   void checkStoredState() {
     if (mayDiffer) {
@@ -86,9 +116,10 @@ final class StateRecomputation {
     checkRecomputation();
   }
 
-  /** Returns whether {@link #checkStoredState} has refused the current micro-batch. */
+  /** Returns whether the state files may come from an attempt that did not commit. */
   static boolean hasReplacedState(StreamExecution query) {
-    return FILE.readContent(query).filter(describeState(query)::equals).isPresent();
+    return StateAttempts.of(query).hasOtherAttempt()
+        || FILE.readContent(query).filter(describeState(query)::equals).isPresent();
   }
 
   private static ReplacedState describeState(StreamExecution query) {
@@ -97,6 +128,12 @@ final class StateRecomputation {
 
   /** Returns {@code rows}, whose jobs are checked once a write has found its own commit. */
   RDD<InternalRow> guardRows(RDD<InternalRow> rows) {
+    // A function can run its rows at any time, unless every such run is refused.
+    if (!(StateAttempts.of(query).isCommittedByOtherRun()
+        && mayDiffer
+        && !checks.acceptsInexactReplay())) {
+      beginReplay();
+    }
     return rows.mapPartitions(
         new JobGuard(this), /* preservesPartitioning= */ true, ClassTag.apply(InternalRow.class));
   }
@@ -107,9 +144,11 @@ final class StateRecomputation {
     private static final long serialVersionUID = 1;
 
     private final transient StateRecomputation recomputation;
+    private final transient StateAttempts attempts;
 
     JobGuard(StateRecomputation recomputation) {
       this.recomputation = recomputation;
+      attempts = StateAttempts.of(recomputation.query);
     }
 
     @Override
@@ -118,7 +157,7 @@ final class StateRecomputation {
     }
 
     private void writeObject(ObjectOutputStream output) throws IOException {
-      if (recomputation.checks.hasOwnCommit()) {
+      if (recomputation.checks.hasOwnCommit() || attempts.isCommittedByOtherRun()) {
         recomputation.checkRecomputation();
       }
       output.defaultWriteObject();
