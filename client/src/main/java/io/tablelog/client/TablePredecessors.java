@@ -58,6 +58,11 @@ public final class TablePredecessors {
                     : "up to version " + lastVersion));
   }
 
+  /** Returns whether a table in another directory has had the name of {@code table}. */
+  public static boolean hasNamePredecessor(Table table) {
+    return findPredecessorVersion(table) > 0;
+  }
+
   private static long findPredecessorVersion(Table table) {
     CatalogClient client = table.getCatalog().getAsync().createClient();
     return NameSuccession.findPredecessorVersion(

@@ -403,7 +403,7 @@ public final class TablelogCatalog
         .forEach(catalog::dropView);
     catalog.listTables().stream()
         .filter(table -> isInNamespace(table, namespace))
-        .forEach(getWarehouse()::dropTable);
+        .forEach(table -> dropTable(Identifiers.fromName(table)));
   }
 
   private static UnsupportedOperationException createPropertiesException() {

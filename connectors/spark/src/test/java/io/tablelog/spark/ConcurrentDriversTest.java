@@ -70,7 +70,7 @@ class ConcurrentDriversTest extends StreamFixture {
     failBesideCommittingDriver();
     KnownBugs.expectFailure(
         "spark-second-driver-replaces-state",
-        "unexpected:  \\[\"101\"\\]",
+        "unexpected: \\[\"101\"\\]",
         () -> assertOutput("101", "102", "103"));
   }
 

@@ -1,14 +1,34 @@
 package io.tablelog.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partition transforms and changes of the partitioning. */
 class PartitioningTest extends SparkFixture {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INT          | truncate(10, c) | -2147483648
+          BIGINT       | truncate(10, c) | -9223372036854775808
+          DECIMAL(2,0) | truncate(10, c) | -99
+          TIMESTAMP    | hours(c)        | make_timestamp(260000, 1, 1, 0, 0, 0)
+          """)
+  void namesAPartitionValueThatIsOutOfRange(String type, String term, String value) {
+    runSql("CREATE TABLE u (c %s) PARTITIONED BY (%s)".formatted(type, term));
+
+    assertThatThrownBy(() -> runSql("INSERT INTO u SELECT %s FROM range(2)".formatted(value)))
+        .hasMessageContaining("which is out of range for type");
+    assertThat(queryRows("TABLE u")).isEmpty();
+  }
+
   @Test
   void writesOneFileForEachPartitionInUtc() {
     spark.conf().set("spark.sql.session.timeZone", "Asia/Tokyo");

@@ -60,6 +60,20 @@ class StreamRecoveryTest extends StreamFixture {
         .awaitTermination();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void switchesBetweenAppendsAndUpsertsAfterAnUnrecordedCommit(boolean beginsWithUpserts)
+      throws Exception {
+    runSql("ALTER TABLE output SET TBLPROPERTIES ('primary-key' = 'id')");
+    runStream(readInput(), "output", "checkpoint", Map.of("upsert", "" + beginsWithUpserts));
+    deleteFromCheckpoint("commits/0");
+    runSql("INSERT INTO input VALUES (4, 'a')");
+
+    runStream(readInput(), "output", "checkpoint", Map.of("upsert", "" + !beginsWithUpserts));
+
+    assertOutput("1", "2", "3", "4");
+  }
+
   @Test
   void reportsReplayedMicroBatchAsDuplicate() throws Exception {
     copyStream(Map.of());

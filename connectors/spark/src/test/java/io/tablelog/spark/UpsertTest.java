@@ -55,6 +55,25 @@ class UpsertTest extends SparkFixture {
             .where("key IN ('primary-key', 'sequence-column')"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {COLLECTED, SHARDED})
+  void acceptsOnlyALowerBatchOfItsWriterDuringItsQuery(String shardSize) throws Exception {
+    String otherBatch =
+        UPSERT.formatted(", 'writer-id' = 'job', 'batch-number' = '%s'") + "VALUES (1, 'other', 0)";
+    String query = "SELECT run_hook(id) id, 'own' tag FROM range(1, 3)";
+    registerHook(runConcurrently(otherBatch.formatted(2)));
+    upsertRows(query, "writer-id", "job", "batch-number", "3", "shard-size-bytes", shardSize);
+    assertRows("1,own,0", "2,own,20", "3,c,30");
+
+    registerHook(runConcurrently(otherBatch.formatted(5)));
+    assertThatThrownBy(
+            () ->
+                upsertRows(
+                    query, "writer-id", "job", "batch-number", "4", "shard-size-bytes", shardSize))
+        .hasStackTraceContaining("PredecessorException");
+    assertRows("1,other,0", "2,own,20", "3,c,30");
+  }
+
   @Test
   void declaresKeyInProperties() {
     runSql(

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.BeforeEach;
@@ -218,5 +219,36 @@ class WriteTest extends SparkFixture {
   void refusesAPartitionValueThatIsInvalidUtf8() {
     assertThatThrownBy(() -> runSql("INSERT INTO t VALUES (5, string(X'FF'), 50)"))
         .hasStackTraceContaining("not valid UTF-8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT OVERWRITE u", "REPLACE TABLE u AS"})
+  void runsAnOverwriteThatReadsItsTargetAgainIfTheSessionAllowsIt(String command) {
+    String statement = command + " SELECT run_hook(id) + 10 AS id FROM u";
+    runSql("CREATE TABLE u AS SELECT 1L AS id");
+    registerHook(runConcurrently("INSERT INTO u VALUES (2)"));
+    assertThatThrownBy(() -> runSql(statement)).hasStackTraceContaining("CommitConflictException");
+
+    spark.conf().set("spark.tablelog.rerunReservation", "2m");
+    registerHook(runConcurrently("INSERT INTO u VALUES (3)"));
+    runSql("SET spark.tablelog.writerId=job", "SET spark.tablelog.batchNumber=0", statement);
+    runSql("SET spark.tablelog.batchNumber=0", statement);
+
+    assertThat(queryRows("TABLE u")).containsExactlyInAnyOrder("11", "12", "13");
+  }
+
+  @Test
+  void runsNoOverwriteFromCollectedRowsAgain() {
+    runSql("CREATE TABLE u AS SELECT 1L AS id");
+    spark.conf().set("spark.tablelog.rerunReservation", "2m");
+    var rows =
+        JavaSparkContext.fromSparkContext(spark.sparkContext())
+            .parallelize(spark.table("u").collectAsList());
+    spark.createDataFrame(rows, spark.table("u").schema()).createOrReplaceTempView("v");
+    registerHook(runConcurrently("INSERT INTO u VALUES (2)"));
+
+    assertThatThrownBy(() -> runSql("INSERT OVERWRITE u SELECT run_hook(id) FROM v"))
+        .hasStackTraceContaining("read-version");
+    assertThat(queryRows("TABLE u")).containsExactlyInAnyOrder("1", "2");
   }
 }

@@ -85,8 +85,13 @@ public interface TransformFunctions extends FunctionCatalog {
       }
       PartitionField field = new PartitionField(1, transform, sourceIndex == 0 ? 0 : row.getInt(0));
       Value source = convertValue(row.get(sourceIndex, arguments.fields()[sourceIndex].dataType()));
-      return SparkValues.toInternal(
-          transform.getResultType(sourceType), field.applyTransform(source));
+      try {
+        return SparkValues.toInternal(
+            transform.getResultType(sourceType), field.applyTransform(source));
+      } catch (ArithmeticException outOfRange) {
+        // The task that writes this row refuses it, and can name its column.
+        return null;
+      }
     }
 
     private static Value convertValue(Object value) {

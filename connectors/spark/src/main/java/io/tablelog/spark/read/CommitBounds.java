@@ -2,12 +2,15 @@ package io.tablelog.spark.read;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterables;
 import io.tablelog.client.HistoryEntry;
+import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.client.TablePredecessors;
 import io.tablelog.spark.option.OptionSpec;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.apache.spark.sql.catalyst.util.DateTimeUtils;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.unsafe.types.UTF8String;
@@ -17,10 +20,13 @@ final class CommitBounds {
   private final Table table;
   private final HistoryEntry creation;
 
+  private final Snapshot end;
+
   /** The history of a resumed {@code table} begins before its undrops. */
-  CommitBounds(Table table, long committedVersion) {
+  CommitBounds(Table table, Snapshot end) {
     this.table = table;
-    creation = table.readHistory(0, committedVersion).iterator().next();
+    creation = table.readHistory(0, end.getVersion()).iterator().next();
+    this.end = end;
   }
 
   /** Declares an option whose value is a time in the session's zone. */
@@ -48,8 +54,19 @@ final class CommitBounds {
   }
 
   long findVersionBefore(Instant time) {
-    if (creation.timestamp().isBefore(time)) {
-      return table.getSnapshotAt(time.minusNanos(1)).getVersion();
+    OptionalLong version =
+        creation.timestamp().isBefore(time)
+            ? OptionalLong.of(findLastVersionBefore(time))
+            : OptionalLong.empty();
+    checkArgument(
+        !time.isAfter(Instant.EPOCH)
+            || !TablePredecessors.hasNamePredecessor(table)
+            || (version.isPresent() && !isRenamedAfter(version.getAsLong())),
+        "The starting time %s may belong to another table, which had the name %s. Discard the former table's rows, and set starting-version=0; or set a time at which this table had the name",
+        time,
+        table.getName());
+    if (version.isPresent()) {
+      return version.getAsLong();
     }
     checkArgument(
         !TablePredecessors.hadPredecessorAt(table, creation, time.minusNanos(1)),
@@ -58,6 +75,29 @@ final class CommitBounds {
         table.getName(),
         creation.version());
     return creation.version();
+  }
+
+  /** Only the history reaches the versions before an undrop. */
+  private long findLastVersionBefore(Instant time) {
+    long version = creation.version();
+    if (version >= end.getIncarnation()) {
+      return table.getSnapshotAt(time.minusNanos(1)).getVersion();
+    }
+    for (HistoryEntry entry : table.readHistory(version, end.getVersion())) {
+      if (!entry.timestamp().isBefore(time)) {
+        break;
+      } else if (entry.version() > end.getIncarnation()) {
+        return table.getSnapshotAt(time.minusNanos(1)).getVersion();
+      }
+      version = entry.version();
+    }
+    return version;
+  }
+
+  private boolean isRenamedAfter(long version) {
+    return Iterables.any(
+        table.readHistory(version, table.getSnapshot().getVersion()),
+        entry -> entry.kind() == HistoryEntry.Kind.ALTER && entry.operation().equals("rename"));
   }
 
   private static Instant parseTimestamp(String text) {

@@ -53,7 +53,7 @@ record FeedRange(Table table, long afterVersion, Snapshot end, boolean endsAtHea
             .map(version -> table.getSnapshotAt(version))
             .or(() -> endingTime.map(time -> table.getSnapshotAt(time)))
             .orElseGet(table::getSnapshot);
-    CommitBounds bounds = new CommitBounds(table, end.getVersion());
+    CommitBounds bounds = new CommitBounds(table, end);
     long afterVersion =
         startingVersion
             .map(bounds::resolveStart)

@@ -105,7 +105,8 @@ public final class ReadSet {
     return reads;
   }
 
-  private void addCollectedReads(LogicalPlan overwrite) {
+  /** Adds the collections from which the rows of an analyzed overwrite may come. */
+  public void addCollectedReads(LogicalPlan overwrite) {
     CollectedReads collected = CollectedReads.of(SparkSession.active());
     collected.recordWriteAttempt(target);
     if (readVersion.isEmpty()) {

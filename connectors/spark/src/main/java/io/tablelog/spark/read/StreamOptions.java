@@ -107,14 +107,11 @@ final class StreamOptions {
   Optional<Long> resolveStart(Table table, Snapshot head) {
     Optional<String> version = values.findValue(STARTING_VERSION);
     if (version.isEmpty()) {
-      return findStartTime()
-          .map(time -> new CommitBounds(table, head.getVersion()).findVersionBefore(time));
+      return findStartTime().map(time -> new CommitBounds(table, head).findVersionBefore(time));
     } else if (version.get().equals(LATEST)) {
       return Optional.of(head.getVersion());
     }
-    return version
-        .map(Long::parseLong)
-        .map(new CommitBounds(table, head.getVersion())::resolveStart);
+    return version.map(Long::parseLong).map(new CommitBounds(table, head)::resolveStart);
   }
 
   Optional<Instant> findStartTime() {

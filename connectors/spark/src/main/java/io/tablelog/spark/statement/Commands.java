@@ -30,6 +30,7 @@ import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
 import org.apache.spark.sql.catalyst.plans.logical.UpdateAction;
 import org.apache.spark.sql.catalyst.plans.logical.UpdateTable;
+import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
 import org.apache.spark.sql.catalyst.plans.logical.View;
 import org.apache.spark.sql.catalyst.plans.logical.WithCTE;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
@@ -101,14 +102,19 @@ public final class Commands {
 
   /** Converts an analyzed command, whose assignments are in the order of the target's columns. */
   static RowChange convertCommand(LogicalPlan command, Schema schema) {
-    if (command instanceof AppendData append) {
+    if (command instanceof V2WriteCommand write) {
       List<Expression> values =
-          Seqs.stream(append.query().output()).map(Expression.class::cast).toList();
-      return RowChange.ofInsertion(
+          Seqs.stream(write.query().output()).map(Expression.class::cast).toList();
+      return new RowChange(
           Expressions.createRelation(schema),
-          append.query(),
+          Optional.of(write.query()),
           Literal.FalseLiteral(),
-          List.of(new Clause(Literal.TrueLiteral(), values)));
+          List.of(),
+          List.of(new Clause(Literal.TrueLiteral(), values)),
+          write instanceof AppendData
+              ? List.of()
+              : List.of(new Clause(Literal.TrueLiteral(), List.of())),
+          /* checksCardinality= */ false);
     }
     LogicalPlan target = EliminateSubqueryAliases.apply(command.children().head());
     int columnCount = schema.getFields().size();

@@ -36,10 +36,11 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.optimizer.ComputeCurrentTime;
 import org.apache.spark.sql.catalyst.plans.logical.AnalysisHelper;
-import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.MergeIntoTable;
+import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
 import org.apache.spark.sql.catalyst.plans.logical.UpdateTable;
+import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.CommandExecutionMode;
 import org.apache.spark.sql.execution.QueryExecution;
@@ -109,12 +110,14 @@ public final class StatementRunner implements StatementFactory {
   /** Implements {@link AppendRerun}. */
   public static JobResult rerunAppend(
       TableVersion target,
-      AppendData command,
+      LogicalPlan command,
       Optional<BatchId> batch,
       CommitConflictException conflict) {
     StatementRunner runner =
         new StatementRunner(target, () -> command, WriteStatements.getOptions(command), conflict);
-    Job job = new RowChangeJob(target.table(), "append", RedoPolicy.DEFAULT, runner);
+    Job job =
+        new RowChangeJob(
+            target.table(), WriteStatements.getOperation(command), RedoPolicy.DEFAULT, runner);
     return batch.map(job::commitBatch).orElseGet(job::commitWithoutBatchId);
   }
 
@@ -165,6 +168,9 @@ public final class StatementRunner implements StatementFactory {
         ReadSet.findDeclaredReads(version.withSnapshot(snapshot), options, /* removesRows= */ true);
     lastAttemptReads = reads;
     reads.addUnchangedReads(microBatchReads);
+    if (command.get() instanceof OverwriteByExpression) {
+      reads.addCollectedReads(command.get());
+    }
     // The source and the clauses are optimized separately, but must agree on the current time.
     LogicalPlan fixedCommand = ComputeCurrentTime.apply(useCachedSource(moveToSnapshot(snapshot)));
     RowChange change =
@@ -262,7 +268,7 @@ public final class StatementRunner implements StatementFactory {
 
   /** Spark no longer recognizes a cached plan once the current time in it has been substituted. */
   private static LogicalPlan useCachedSource(LogicalPlan command) {
-    if (!(command instanceof MergeIntoTable || command instanceof AppendData)) {
+    if (!(command instanceof MergeIntoTable || command instanceof V2WriteCommand)) {
       return command;
     }
     QueryExecution source =

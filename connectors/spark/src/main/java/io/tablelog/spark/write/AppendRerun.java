@@ -5,9 +5,9 @@ import io.tablelog.client.CommitConflictException;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.spark.session.TableVersion;
 import java.util.Optional;
-import org.apache.spark.sql.catalyst.plans.logical.AppendData;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 
-/** Runs an append whose query reads its target again, so that it catches up with other writers. */
+/** Runs an append, or an overwrite of all rows, again after the rows that it read have changed. */
 @FunctionalInterface
 public interface AppendRerun {
   /**
@@ -17,7 +17,7 @@ public interface AppendRerun {
    */
   JobResult rerunAppend(
       TableVersion target,
-      AppendData command,
+      LogicalPlan command,
       Optional<BatchId> batch,
       CommitConflictException conflict);
 }

@@ -20,6 +20,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.plans.logical.CollectMetrics;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
 import org.jspecify.annotations.Nullable;
 
 /** The driver's side of one commit: a blind append unless the write reads, removes or alters. */
@@ -65,7 +67,7 @@ final class DriverCommit {
     write.setDefinitionCheck(check);
   }
 
-  /** Lets a conflict start {@code appendRerun}, if the running statement is a single append. */
+  /** Lets a conflict start {@code appendRerun}, if the running statement is a single write. */
   void allowRerun(AppendRerun appendRerun) {
     rerun = appendRerun;
   }
@@ -105,24 +107,32 @@ final class DriverCommit {
   }
 
   private JobResult sendCommit(List<DataFile> files, Optional<BatchId> batch) {
-    if (replacement != null && write instanceof Transaction transaction) {
-      return replacement.commitFiles(transaction, target, reads, files, batch);
-    }
     try {
-      return appendFiles(files, batch);
+      return replacement != null && write instanceof Transaction transaction
+          ? replacement.commitFiles(transaction, target, reads, files, batch)
+          : appendFiles(files, batch);
     } catch (CommitConflictException conflict) {
-      // An observation would describe the rows of the first run.
-      if (rerun != null
-          && !reads.isEmpty()
-          && target.pendingChanges().isEmpty()
-          && DriverResources.getCurrent().findExecution().orElseThrow().normalized()
-              instanceof AppendData command
-          && !command.exists(CollectMetrics.class::isInstance)) {
+      LogicalPlan command = DriverResources.getCurrent().findExecution().orElseThrow().normalized();
+      if (rerun != null && canRerun(command)) {
         releaseLease();
         return rerun.rerunAppend(target, command, batch, conflict);
       }
       throw conflict;
     }
+  }
+
+  private boolean canRerun(LogicalPlan command) {
+    // An overwrite cannot catch up, so only a reservation helps it.
+    boolean isSupported =
+        command instanceof AppendData
+            || (command instanceof OverwriteByExpression
+                && Overwrites.ALL_ROWS.equals(replacement)
+                && !WriteOptions.getRerunReservation().isZero());
+    // An observation would describe the rows of the first run.
+    return isSupported
+        && !reads.isEmpty()
+        && target.pendingChanges().isEmpty()
+        && !command.exists(CollectMetrics.class::isInstance);
   }
 
   private JobResult appendFiles(List<DataFile> files, Optional<BatchId> batch) {

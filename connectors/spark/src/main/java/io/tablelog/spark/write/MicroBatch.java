@@ -166,6 +166,21 @@ record MicroBatch(
    * @throws IllegalStateException if other work made that commit, or a restore has undone it
    */
   Committed confirmDuplicate(Table table, CommittedBatch original, String operation) {
+    checkOwnCommit(table, original);
+    boolean changesSink = isIcebergSinkCommit(original) && operation.equals("streaming append");
+    return table.findDuplicate(original.batch(), changesSink ? "append" : operation).orElseThrow();
+  }
+
+  /** Like {@link #confirmDuplicate}, for the sink, which may have changed its operation since. */
+  Committed confirmSinkDuplicate(Table table, CommittedBatch original, String operation) {
+    if (!original.batch().sourceId().equals(getSourceId())) {
+      return confirmDuplicate(table, original, operation);
+    }
+    checkOwnCommit(table, original);
+    return new Committed(original.version(), /* duplicate= */ true);
+  }
+
+  private void checkOwnCommit(Table table, CommittedBatch original) {
     if (!madeCommit(table, original)) {
       throw createReuseError(table, original);
     }
@@ -177,8 +192,6 @@ record MicroBatch(
         original.version(),
         table.getName(),
         restore.orElse(0));
-    boolean changesSink = isIcebergSinkCommit(original) && operation.equals("streaming append");
-    return table.findDuplicate(original.batch(), changesSink ? "append" : operation).orElseThrow();
   }
 
   IllegalStateException createReuseError(Table table, CommittedBatch original) {

@@ -240,7 +240,7 @@ public final class SinkRun {
     Optional<CommittedBatch> last = writer.lastBatch();
     long nextEpoch = writer.getNextEpoch();
     if (last.isPresent() && nextEpoch == batch.epoch() + 1) {
-      return Optional.of(batch.confirmDuplicate(table, last.get(), operation));
+      return Optional.of(batch.confirmSinkDuplicate(table, last.get(), operation));
     }
     if (last.isPresent()
         && (nextEpoch > batch.epoch() || batch.namesOtherQuery(last.get().batch()))) {

@@ -1,11 +1,10 @@
 package io.tablelog.spark.write;
 
 import static com.google.common.base.Preconditions.checkState;
-import static io.tablelog.spark.session.Interrupts.callInterruptibly;
+import static io.tablelog.spark.session.Interrupts.runInterruptibly;
 
 import io.tablelog.client.BatchId;
 import io.tablelog.client.CommittedBatch;
-import io.tablelog.client.PreviousBatch;
 import io.tablelog.core.schema.Field;
 import io.tablelog.sequencer.Sequencer;
 import io.tablelog.spark.convert.Expressions;
@@ -40,7 +39,6 @@ import org.apache.spark.sql.connector.write.WriteBuilder;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
 import org.apache.spark.sql.connector.write.streaming.StreamingWrite;
 import org.apache.spark.sql.internal.connector.SupportsStreamingUpdateAsAppend;
-import org.jspecify.annotations.Nullable;
 import scala.Option;
 
 /**
@@ -90,7 +88,7 @@ public final class UpsertWrite
         new UpsertOptions(OPTIONS.parseOptions(info.options().asCaseSensitiveMap()));
     Optional<BatchId> batch = BatchIds.takeBatchId(info.options());
     ReplayChecks.checkNewWrite(target.table(), batch);
-    PreviousBatch previous = callInterruptibly(() -> batch.map(this::findPredecessor)).orElse(null);
+    runInterruptibly(() -> batch.ifPresent(this::checkNoHigherBatch));
     ReadSet reads = ReadSet.findUpsertReads(target, info.options());
     UpsertCommit commit = new UpsertCommit(target, options, info.schema(), reads);
     LogicalPlan statement = DriverResources.getCurrent().findExecution().orElseThrow().analyzed();
@@ -101,7 +99,7 @@ public final class UpsertWrite
               collectedRows.checkCommits(
                   target, version, changes -> selectWrittenKeys(statement, changes)));
     }
-    return new ChangeBatchWrite(commit, batch, previous);
+    return new ChangeBatchWrite(commit, batch);
   }
 
   /** Returns empty for a multi-insert, in whose analyzed plan this write cannot be identified. */
@@ -132,12 +130,12 @@ public final class UpsertWrite
             JoinHint.NONE()));
   }
 
-  /** Batch numbers may have gaps, but a batch must not overwrite the changes of a higher one. */
-  private PreviousBatch findPredecessor(BatchId batch) {
+  /** Fails before the query runs. The commit enforces the same order. */
+  private void checkNoHigherBatch(BatchId batch) {
     Optional<BatchId> last =
         target.table().findLastBatch(batch.writerId()).map(CommittedBatch::batch);
     if (last.isEmpty()) {
-      return PreviousBatch.NONE;
+      return;
     }
     checkState(
         last.get().batchNumber() <= batch.batchNumber()
@@ -146,7 +144,6 @@ public final class UpsertWrite
         batch.batchNumber(),
         batch.writerId(),
         last.get().batchNumber());
-    return PreviousBatch.of(last.get());
   }
 
   @Override
@@ -154,8 +151,7 @@ public final class UpsertWrite
     return RetryableWrite.planRerun(target, info.options(), Sequencer.OPERATION);
   }
 
-  private record ChangeBatchWrite(
-      UpsertCommit upsert, Optional<BatchId> batch, @Nullable PreviousBatch previous)
+  private record ChangeBatchWrite(UpsertCommit upsert, Optional<BatchId> batch)
       implements BatchWrite {
     @Override
     public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo physicalInfo) {
@@ -169,7 +165,7 @@ public final class UpsertWrite
 
     @Override
     public void commit(WriterCommitMessage[] messages) {
-      if (upsert.commitChanges(messages, batch, previous).duplicate()) {
+      if (upsert.commitChanges(messages, batch, /* previous= */ null).duplicate()) {
         KeepCommittedState.checkStoredState();
       }
     }
