@@ -2,7 +2,6 @@ package io.tablelog.spark.checkpoint;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -52,7 +51,7 @@ final class StateFiles {
         path,
         batchId);
     checkState(
-        attempts.isEmpty() || Iterables.getLast(attempts).runId().equals(runId),
+        attempts.isEmpty() || attempts.get(attempts.size() - 1).runId().equals(runId),
         "Cannot replace %s, because another run of the query has taken over micro-batch %s",
         path,
         batchId);

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import io.tablelog.spark.checkpoint.StateAttemptLog;
 import io.tablelog.spark.checkpoint.StateAttemptLog.Entry;
@@ -63,11 +62,11 @@ final class StateAttempts {
 
   /** Deletes the entries of other micro-batches, whose epochs recur in a rewound checkpoint. */
   private void loadEntries(MicroBatch current) {
-    for (Multiset.Entry<Long> epoch : log.listEpochs().entrySet()) {
-      List<Entry> stored =
-          epoch.getElement() == current.epoch() ? log.readEntries(current.epoch()) : List.of();
+    Multiset<Long> epochs = log.listEpochs();
+    for (long epoch : epochs.elementSet()) {
+      List<Entry> stored = epoch == current.epoch() ? log.readEntries(epoch) : List.of();
       if (stored.isEmpty() || !stored.get(0).microBatchId().equals(current.getSourceId())) {
-        log.deleteEntries(epoch.getElement(), epoch.getCount());
+        log.deleteEntries(epoch, epochs.count(epoch));
       } else if (current.replayed()) {
         entries.addAll(stored);
         hasOtherAttempt = !isCommitted();
@@ -86,17 +85,17 @@ final class StateAttempts {
 
   /** Returns whether the state files are recorded as those of the committed output. */
   synchronized boolean isCommitted() {
-    return !entries.isEmpty() && Iterables.getLast(entries).isCommitted();
+    return !entries.isEmpty() && getLastEntry().isCommitted();
   }
 
   /** Returns whether another run has recorded that. */
   synchronized boolean isCommittedByOtherRun() {
-    return isCommitted() && !Iterables.getLast(entries).runId().equals(runId);
+    return isCommitted() && !getLastEntry().runId().equals(runId);
   }
 
   /** Must precede the tasks of a replay. Later calls do nothing. */
   synchronized void beginReplay() {
-    if (entries.isEmpty() || !Iterables.getLast(entries).runId().equals(runId)) {
+    if (entries.isEmpty() || !getLastEntry().runId().equals(runId)) {
       addEntry(/* isCommitted= */ false);
     }
   }
@@ -106,6 +105,10 @@ final class StateAttempts {
     if (!isCommitted()) {
       addEntry(/* isCommitted= */ true);
     }
+  }
+
+  private Entry getLastEntry() {
+    return entries.get(entries.size() - 1);
   }
 
   private void addEntry(boolean isCommitted) {
