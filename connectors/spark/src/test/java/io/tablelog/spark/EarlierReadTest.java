@@ -14,12 +14,14 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
+import org.apache.spark.sql.execution.SQLExecution;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import scala.Option;
 
 /** Writes of rows that an earlier query has read from the target. */
 class EarlierReadTest extends SparkFixture {
@@ -313,6 +315,8 @@ class EarlierReadTest extends SparkFixture {
     // None of these actions returns values of the table to the program.
     assertThat(spark.table("k").count()).isEqualTo(2);
     assertThat(queryRows("SELECT count(*) FROM k WHERE n = 0")).containsExactly("2");
+    assertThat(processAsArrowBatches(spark.table("k").where("n = 0").groupBy().count())).hasSize(1);
+    assertThat(processAsArrowBatches(spark.table("k").select().limit(1))).hasSize(1);
     spark.table("k").show();
     spark.table("k").explain();
     runConcurrently("UPDATE k SET n = n + 10").run();
@@ -369,7 +373,9 @@ class EarlierReadTest extends SparkFixture {
 
   /** Has the name of Spark Connect's method that runs a query without an action of its Dataset. */
   private static List<Row> processAsArrowBatches(Dataset<Row> input) {
-    return List.of(input.queryExecution().executedPlan().executeCollectPublic());
+    var plan = input.queryExecution().executedPlan();
+    return SQLExecution.withNewExecutionId(
+        input.queryExecution(), Option.empty(), () -> List.of(plan.executeCollectPublic()));
   }
 
   @Test

@@ -31,13 +31,18 @@ final class CollectingActions {
 
   /** Returns the operators and result columns of the query, if this thread is in such an action. */
   static Optional<String> findQueryId() {
-    if (!isCollectingRows()) {
+    List<StackWalker.StackFrame> frames = StackWalker.getInstance().walk(Stream::toList);
+    boolean isDatasetAction = isDatasetAction(frames);
+    if (!isDatasetAction
+        && frames.stream().noneMatch(frame -> frame.getMethodName().equals(SPARK_CONNECT_METHOD))) {
       return Optional.empty();
     }
     LogicalPlan query =
         DriverResources.getCurrent().findExecution().map(QueryExecution::analyzed).orElse(null);
     if (query == null) {
-      return Optional.of("");
+      // PySpark's rdd has no SQL execution. Spark Connect begins one after it has planned the
+      // query.
+      return isDatasetAction ? Optional.of("") : Optional.empty();
     }
     return returnsOnlyCounts(query) ? Optional.empty() : Optional.of(describeQuery(query));
   }
@@ -47,8 +52,7 @@ final class CollectingActions {
     return query.map(LogicalPlan::nodeName).mkString(",") + List.of(query.schema().fieldNames());
   }
 
-  private static boolean isCollectingRows() {
-    List<StackWalker.StackFrame> frames = StackWalker.getInstance().walk(Stream::toList);
+  private static boolean isDatasetAction(List<StackWalker.StackFrame> frames) {
     List<String> datasetMethods =
         frames.stream()
             .filter(frame -> frame.getClassName().equals(Dataset.class.getName()))
@@ -56,9 +60,7 @@ final class CollectingActions {
             .toList();
     // The action show gets its text through getRows.
     return !datasetMethods.contains("getRows")
-        && (datasetMethods.stream().anyMatch(DATASET_METHOD.asPredicate())
-            || frames.stream()
-                .anyMatch(frame -> frame.getMethodName().equals(SPARK_CONNECT_METHOD)));
+        && datasetMethods.stream().anyMatch(DATASET_METHOD.asPredicate());
   }
 
   /** Spark Connect implements count and isEmpty by collecting such a query. */
