@@ -47,4 +47,4 @@ One after the write is stopped when the driver serializes its RDD, because a che
 ## The driver that loses the commit
 
 A driver that had run its tasks and then found the other's commit went on with its own state. It now fails if that state can differ, and stores `tablelog-replaced-state`, because a restart would otherwise keep its files.
-A driver that dies before its commit leaves no such record, and its files look like those of the attempt that committed. `ConcurrentDriversTest` has both cases, the second as the expected failure `spark-second-driver-replaces-state`.
+A driver that dies before its commit leaves no such record, and has [its own fix](bug-spark-second-driver-replaces-state.md).

@@ -11,3 +11,5 @@
 **Cost.** A few listings at the start of a run on a promoted table.
 
 **Test.** `PromotedStreamTest.refusesARewindThatKeepsLaterState`.
+
+**Script.** It prints the refusal's several lines as its summary, which its runner takes for an incomplete run. A copy that prints the first line passes.
