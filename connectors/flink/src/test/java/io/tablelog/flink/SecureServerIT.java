@@ -63,7 +63,7 @@ class SecureServerIT extends FlinkFixture {
     tables.getConfig().set("parallelism.default", "2");
     tables.executeSql(
         """
-        CREATE TABLE t (id BIGINT %s, p STRING) WITH ('connector' = 'tablelog', 'warehouse' = '%s',
+        CREATE TEMPORARY TABLE t (id BIGINT %s, p STRING) WITH ('connector' = 'tablelog', 'warehouse' = '%s',
           'servers' = '%s', 'direct-fallback' = 'false',
           'environment.TABLELOG_TOKEN_FILE' = '%s', 'environment.TABLELOG_CA_FILE' = '%s')"""
             .formatted(
