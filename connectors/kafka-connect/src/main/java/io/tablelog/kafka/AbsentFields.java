@@ -1,10 +1,8 @@
 package io.tablelog.kafka;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static io.tablelog.kafka.ConnectValues.findMember;
 
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -31,11 +29,11 @@ final class AbsentFields {
     if (part == null || !(part.payload() instanceof Map<?, ?> payload)) {
       return value;
     }
-    if (!settings.mayMoveFields()) {
+    if (!settings.getTransforms().mayMoveFields()) {
       return selectFields(row, payload);
     }
     checkArgument(
-        !lacksField(part.schema(), payload),
+        !part.hasAbsentField(),
         "The payload lacks a field of its schema, and behind a transform that moves fields, any null of the row may be that field; omit it from the schema too, or send its value");
     return value;
   }
@@ -43,17 +41,6 @@ final class AbsentFields {
   private static boolean hasNull(Struct row) {
     return ConnectValues.listMembers(row).values().stream()
         .anyMatch(member -> member == null || (member instanceof Struct struct && hasNull(struct)));
-  }
-
-  private static boolean lacksField(@Nullable Object schema, @Nullable Object payload) {
-    return findMember(schema, "fields") instanceof List<?> fields
-        && payload instanceof Map<?, ?> members
-        && fields.stream()
-            .anyMatch(
-                field -> {
-                  Object name = findMember(field, "field");
-                  return !members.containsKey(name) || lacksField(field, members.get(name));
-                });
   }
 
   private static Struct selectFields(Struct row, Map<?, ?> payload) {

@@ -348,7 +348,7 @@ final class ChangeDecoder {
   /** Debezium names the schemas of a table's key and row NAME.Key and NAME.Value. */
   private boolean isFlattenedEvent(SinkRecord record) {
     Schema schema = record.valueSchema();
-    return settings.flattensEvents()
+    return settings.getTransforms().flattensEvents()
         || (schema != null && schema.name() != null && schema.name().endsWith(".Value"));
   }
 

@@ -252,10 +252,11 @@ final class ChangeResolver {
       Row source =
           earlier != null && earlier.row().namedColumns().get(index) ? earlier.row() : stored;
       boolean isPlaceholder = upsert.placeholderColumns().get(index);
-      // A null is right, whether or not the source has set it, if the value was null already.
+      // A null is right, whether or not the source has set it, unless the value may be large.
       if (source == null
           ? isPlaceholder || upsert.isUpdate()
-          : followsCompaction || (!isPlaceholder && source.values()[index] != null)) {
+          : followsCompaction
+              || (!isPlaceholder && PostgresImages.mayBeLarge(source.values()[index]))) {
         unknown.set(index);
       }
     }

@@ -45,7 +45,8 @@ final class JsonNumbers {
     OriginalRecords.findSerializedPart(record, ConsumerRecord::value)
         .ifPresent(serialized -> numbers.readPart(serialized, record.value()));
     if (!numbers.wrappedIntegers.isEmpty() || !numbers.nonFiniteNames.isEmpty()) {
-      numbers.checkValue("", row, settings.mayRenameFields() && !numbers.nonFiniteNames.isEmpty());
+      numbers.checkValue(
+          "", row, settings.getTransforms().mayRenameFields() && !numbers.nonFiniteNames.isEmpty());
     }
   }
 

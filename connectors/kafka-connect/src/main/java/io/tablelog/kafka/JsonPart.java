@@ -1,5 +1,7 @@
 package io.tablelog.kafka;
 
+import static io.tablelog.kafka.ConnectValues.findMember;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -12,10 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A record's serialized key or value as maps, lists and strings, with null for any other scalar.
+ * A record's serialized key or value as maps, lists and strings, where each scalar but null is its
+ * text.
  *
  * @param schema present if the JSON is JsonConverter's envelope of a schema and a payload
  * @param wrappedIntegers the low 64 bits of each larger integer
@@ -33,15 +37,42 @@ record JsonPart(@Nullable Object schema, @Nullable Object payload, Set<Long> wra
       parser.nextToken();
       Set<Long> wrappedIntegers = new HashSet<>();
       Object document = readValue(parser, wrappedIntegers);
-      Object schema = ConnectValues.findMember(document, "schema");
-      Object payload = ConnectValues.findMember(document, "payload");
+      Object schema = findMember(document, "schema");
+      Object payload = findMember(document, "payload");
       return Optional.of(
-          ConnectValues.findMember(schema, "type") != null && payload != null
+          findMember(schema, "type") != null && payload != null
               ? new JsonPart(schema, payload, wrappedIntegers)
               : new JsonPart(null, document, wrappedIntegers));
     } catch (IOException otherFormat) {
       return Optional.empty();
     }
+  }
+
+  /** Returns whether the payload lacks a field of its schema, outside of lists and maps. */
+  boolean hasAbsentField() {
+    return hasField(
+        schema, payload, (field, members) -> !members.containsKey(findMember(field, "field")));
+  }
+
+  /** Returns whether such a field has a default in the schema, and no value in the payload. */
+  boolean hasNullWithDefault() {
+    return hasField(
+        schema,
+        payload,
+        (field, members) ->
+            findMember(field, "default") != null
+                && members.get(findMember(field, "field")) == null);
+  }
+
+  private static boolean hasField(
+      @Nullable Object schema, @Nullable Object value, BiPredicate<Object, Map<?, ?>> isMatch) {
+    return findMember(schema, "fields") instanceof List<?> fields
+        && value instanceof Map<?, ?> members
+        && fields.stream()
+            .anyMatch(
+                field ->
+                    isMatch.test(field, members)
+                        || hasField(field, members.get(findMember(field, "field")), isMatch));
   }
 
   private static @Nullable Object readValue(JsonParser parser, Set<Long> wrappedIntegers)
@@ -64,6 +95,6 @@ record JsonPart(@Nullable Object schema, @Nullable Object payload, Set<Long> wra
         && parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
       wrappedIntegers.add(parser.getBigIntegerValue().longValue());
     }
-    return token == JsonToken.VALUE_STRING ? parser.getText() : null;
+    return token == JsonToken.VALUE_NULL ? null : parser.getText();
   }
 }

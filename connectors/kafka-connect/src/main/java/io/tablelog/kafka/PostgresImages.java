@@ -1,5 +1,6 @@
 package io.tablelog.kafka;
 
+import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.ListType;
 import io.tablelog.core.schema.StructType;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * FULL, PostgreSQL logs neither the old values outside the identity, nor unchanged large values.
  */
 final class PostgresImages {
+  /** Such a numeric is no larger than the pointer that would replace it. */
+  private static final int MAX_INLINE_DIGIT_COUNT = 28;
+
   private static final String BITS = "io.debezium.data.Bits";
   private static final Set<String> ELEMENTS_WITH_PLACEHOLDER =
       Set.of("io.debezium.data.Json", "io.debezium.data.Uuid");
@@ -61,9 +65,17 @@ final class PostgresImages {
                 && (name.isEmpty() || name.equals(ColumnTypes.DEBEZIUM_DATE)))
             && !(element.type() == Schema.Type.BYTES && name.isEmpty());
       }
-      case STRUCT -> column.type() instanceof StructType;
+      // A string column stores a numeric without a declared scale.
+      case STRUCT -> !(column.type() instanceof DecimalType);
       default -> BITS.equals(schema.name());
     };
+  }
+
+  /** Returns whether PostgreSQL may keep the stored {@code value} of such a column out of line. */
+  static boolean mayBeLarge(@Nullable Object value) {
+    return value instanceof String numeric
+        ? numeric.length() > MAX_INLINE_DIGIT_COUNT
+        : value != null;
   }
 
   private static boolean isZero(@Nullable Object value) {

@@ -1,7 +1,6 @@
 package io.tablelog.kafka;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.Maps;
 import io.tablelog.client.Catalog;
 import java.time.Duration;
 import java.util.HashMap;
@@ -46,11 +45,7 @@ final class SinkSettings extends AbstractConfig {
   private static final String TOPIC_TABLE_PREFIX = "tablelog.table.";
   private static final String ADMIN_PREFIX = "tablelog.admin.";
   private static final String ENVIRONMENT_PREFIX = "tablelog.environment.";
-  private static final Pattern JSON_CONVERTER = Pattern.compile("(.*\\.)?Json(Converter)?");
   private static final Set<String> SKIPPABLE_OPERATIONS = Set.of("none", "c", "u", "d", "t");
-  private static final Pattern NAME_PRESERVING_TRANSFORM =
-      Pattern.compile(
-          "(.*\\.)?(ByLogicalTableRouter|Cast|DropHeaders|ExtractField|ExtractNewRecordState|Filter|InsertField|InsertHeader|MaskField|RegexRouter|ReplaceField|SetSchemaMetadata|TimestampConverter|TimestampRouter|ValueToKey)(\\$.*)?");
   private static final Pattern PARTITION = Pattern.compile("([^:]+):(\\d{1,9})");
 
   static final ConfigDef DEFINITION =
@@ -132,9 +127,7 @@ final class SinkSettings extends AbstractConfig {
               "The workers' consumer.isolation.level, if they allow no override.");
 
   private final Map<String, String> properties;
-  private final boolean mayRenameFields;
-  private final boolean mayMoveFields;
-  private final boolean discardsOldImages;
+  private final Transforms transforms;
 
   SinkSettings(Map<String, String> properties) {
     super(DEFINITION, properties, /* doLog= */ false);
@@ -149,21 +142,8 @@ final class SinkSettings extends AbstractConfig {
       }
     }
     var unused = getIsolationLevel();
+    this.transforms = Transforms.parseSettings(originalsWithPrefix("transforms."));
     checkSourceDeclarations();
-    Map<String, String> transformSettings =
-        Maps.transformValues(originalsWithPrefix("transforms."), String::valueOf);
-    boolean namesOldImage =
-        transformSettings.values().stream().anyMatch(value -> value.contains("before"));
-    this.discardsOldImages = readsEvents() && !namesOldImage;
-    this.mayRenameFields =
-        namesOldImage
-            || transformSettings.entrySet().stream()
-                .anyMatch(setting -> isRenamingSetting(setting.getKey(), setting.getValue()));
-    this.mayMoveFields =
-        mayRenameFields
-            || flattensEvents()
-            || transformSettings.values().stream()
-                .anyMatch(value -> value.endsWith("ExtractField$Value"));
   }
 
   /** The records do not show what these defaults of Debezium's connector have removed. */
@@ -208,51 +188,31 @@ final class SinkSettings extends AbstractConfig {
   }
 
   /**
-   * Returns whether the converter of {@code part}, "key" or "value", may be a JsonConverter with
-   * its default handling of nulls, here or in the producer. Connect applies a connector's converter
-   * settings only together with its class.
+   * Returns whether the converter of {@code part}, "key" or "value", may have its default handling
+   * of nulls, here or in the producer. Connect applies a connector's converter settings only
+   * together with its class.
    */
   boolean mayReplaceNulls(String part) {
-    String converter = properties.get(part + ".converter");
-    return converter == null
-        || (JSON_CONVERTER.matcher(converter.strip()).matches()
-            && (!properties.containsKey(part + ".converter.replace.null.with.default")
-                || getBoolean(SOURCE_REPLACES_NULLS) == null));
+    return !properties.containsKey(part + ".converter")
+        || !properties.containsKey(part + ".converter.replace.null.with.default")
+        || getBoolean(SOURCE_REPLACES_NULLS) == null;
   }
 
-  /** Returns whether a transform may give a value another field name than it has in the topic. */
-  boolean mayRenameFields() {
-    return mayRenameFields;
+  Transforms getTransforms() {
+    return transforms;
   }
 
-  /** Returns whether a transform may rename a field of the value, or change its parent. */
-  boolean mayMoveFields() {
-    return mayMoveFields;
+  /** Returns whether the records are Debezium's events, and no transform reads their old image. */
+  boolean discardsOldImages() {
+    return readsEvents() && !transforms.namesOldImage();
   }
 
   boolean declaresPartitioningByTableKey() {
     return getBoolean(PARTITIONED_BY_TABLE_KEY);
   }
 
-  /** Returns whether the records are Debezium's events, and no transform reads their old image. */
-  boolean discardsOldImages() {
-    return discardsOldImages;
-  }
-
-  private static boolean isRenamingSetting(String name, String value) {
-    return name.endsWith(".renames")
-        ? !value.isBlank()
-        : name.matches("[^.]+\\.type")
-            && !NAME_PRESERVING_TRANSFORM.matcher(value.strip()).matches();
-  }
-
   private boolean readsEvents() {
-    return getMode() == Mode.DEBEZIUM || flattensEvents();
-  }
-
-  /** Returns whether a transform of this connector replaces Debezium's events with their rows. */
-  boolean flattensEvents() {
-    return properties.containsValue("io.debezium.transforms.ExtractNewRecordState");
+    return getMode() == Mode.DEBEZIUM || transforms.flattensEvents();
   }
 
   boolean hasDeadLetterQueue() {

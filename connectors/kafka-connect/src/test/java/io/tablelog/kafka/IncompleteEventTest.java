@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.sequencer.ChangeBatch;
 import io.tablelog.sequencer.KeyedTable;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -155,6 +156,33 @@ class IncompleteEventTest extends SinkFixture {
 
     assertThat(drainWithErrors()).isEmpty();
     assertThat(lookUpRows(1).get(0)).containsEntry("scores", null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30000, 1", "10, 0"})
+  void refusesANullOnlyForANumericThatMayBeStoredOutOfLine(int digitCount, int errorCount) {
+    createTable("debezium", "id bigint, amount string");
+    Schema numeric =
+        SchemaBuilder.struct()
+            .name(ColumnTypes.DEBEZIUM_DECIMAL)
+            .optional()
+            .field("scale", Schema.INT32_SCHEMA)
+            .field("value", Schema.BYTES_SCHEMA)
+            .build();
+    Schema row =
+        SchemaBuilder.struct().field("id", Schema.INT32_SCHEMA).field("amount", numeric).build();
+    byte[] unscaled = new BigInteger("7".repeat(digitCount)).toByteArray();
+    produceChange(
+        "c",
+        new Struct(row)
+            .put("id", 1)
+            .put("amount", new Struct(numeric).put("scale", 0).put("value", unscaled)));
+    startWorker().drainRecords();
+    produceChange("u", new Struct(row).put("id", 1));
+
+    assertThat(drainWithErrors()).hasSize(errorCount);
+    assertThat(lookUpRows(1).get(0))
+        .containsEntry("amount", errorCount == 0 ? null : "7".repeat(digitCount));
   }
 
   @Test

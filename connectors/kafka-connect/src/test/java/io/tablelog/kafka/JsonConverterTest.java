@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.connect.data.Schema;
@@ -13,7 +14,9 @@ import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.transforms.Cast;
+import org.apache.kafka.connect.transforms.Flatten;
 import org.apache.kafka.connect.transforms.ReplaceField;
+import org.apache.kafka.connect.transforms.TimestampConverter;
 import org.apache.kafka.connect.transforms.Transformation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +66,69 @@ class JsonConverterTest extends SinkFixture {
 
     assertThatThrownBy(startWorker()::drainRecords).hasMessageContaining(SOURCE_REPLACES_NULLS);
     assertThat(lookUpRows(1)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ReplaceField", "TimestampConverter", "Flatten"})
+  void refusesANullThatATransformReplacesWithItsDefault(String name) {
+    createTable("upsert", "id bigint, item string");
+    declareConverter(JsonConverter.class.getName());
+    produceOptionalItem(name, 1, "0", Map.of());
+    startWorker().drainRecords();
+    produceOptionalItem(name, 2, "null", Map.of());
+
+    assertThatThrownBy(startWorker()::drainRecords).hasMessageContaining("transforms.only.");
+    log.get(PARTITION).remove(1);
+    produceOptionalItem(name, 2, "null", Map.of(REPLACE_NULLS, "false"));
+    if (name.equals("Flatten")) {
+      assertThatThrownBy(startWorker()::drainRecords).hasMessageContaining("Flatten");
+      assertThat(lookUpRows(2)).isEmpty();
+    } else {
+      startWorker().drainRecords();
+      assertThat(lookUpRows(2).get(0)).containsEntry("item", null);
+    }
+    assertThat(lookUpRows(1).get(0).get("item")).isNotNull();
+  }
+
+  private void produceOptionalItem(
+      String transformName, int id, String item, Map<String, String> nullSettings) {
+    Map<String, String> settings = new HashMap<>(nullSettings);
+    settings.putAll(Map.of("field", "item", "target.type", "string", "format", "yyyy"));
+    produceTransformed(
+        true,
+        """
+        {'payload': {'id': %s, 'item': %s}, 'schema': {'type': 'struct', 'fields': [{'field': 'id', 'type': 'int64'},
+          {'field': 'item', 'type': '%s', 'optional': true, 'default': %s}]}}
+        """
+            .formatted(
+                transformName.equals("TimestampConverter")
+                    ? new Object[] {id, item, "int64", "0"}
+                    : new Object[] {id, item.replace("0", "'0'"), "string", "'0'"}),
+        switch (transformName) {
+          case "ReplaceField" -> new ReplaceField.Value<>();
+          case "Flatten" -> new Flatten.Value<>();
+          default -> new TimestampConverter.Value<>();
+        },
+        settings);
+  }
+
+  @Test
+  void refusesADefaultUntilAnotherConverterIsDeclared() {
+    createTable("upsert", "id bigint, item boolean");
+    properties.put("value.converter", "example.AvroConverter");
+    produceValue(new Struct(NULL_CONSENT.schema()).put("id", 1).put("item", true));
+
+    assertThatThrownBy(startWorker()::drainRecords).hasMessageContaining(REPLACE_NULLS);
+    declareConverter("example.AvroConverter");
+    startWorker().drainRecords();
+
+    assertThat(lookUpRows(1)).hasSize(1);
+  }
+
+  private void declareConverter(String className) {
+    properties.put("value.converter", className);
+    properties.put("value.converter." + REPLACE_NULLS, "false");
+    properties.put(SOURCE_REPLACES_NULLS, "false");
   }
 
   @Test
@@ -335,7 +401,9 @@ class JsonConverterTest extends SinkFixture {
 
   private static JsonConverter createConverter(String setting, boolean value) {
     JsonConverter converter = new JsonConverter();
-    converter.configure(Map.of(setting, value), false);
+    Map<String, Boolean> settings = new HashMap<>(Map.of(REPLACE_NULLS, false));
+    settings.put(setting, value);
+    converter.configure(settings, false);
     return converter;
   }
 }
