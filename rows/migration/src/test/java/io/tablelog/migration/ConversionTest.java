@@ -237,6 +237,30 @@ class ConversionTest extends MigrationTestBase {
   }
 
   @Test
+  void keepsPositionDeletesWhosePartitionColumnIsDropped() throws IOException {
+    IcebergTestSource source = (IcebergTestSource) createSource("iceberg2");
+    ModelFile written = source.writeFile(1, 3);
+    source.replaceFiles(List.of(written), List.of());
+    // An odd last position gives a delete file that names no data file in its manifest.
+    source.replaceFiles(
+        List.of(new ModelFile(written.path(), 1, written.firstId(), 3, RoaringBitmap.bitmapOf(1))),
+        List.of(written));
+    source.table.updateSpec().removeField("part").commit();
+    source.table.updateSchema().deleteColumn("part").commit();
+    migrateSource(source);
+    assertThat(TestSource.readRows(loadTable(), Predicates.alwaysTrue())).hasSize(2);
+
+    // Iceberg writes null for the dropped column's value in the new data manifest.
+    source.table.rewriteManifests().clusterBy(file -> 0).commit();
+    migrateSource(source);
+    Migration.migrateTable(catalog, "second", source.getLocation(), source.createOptions());
+
+    assertThat(TestSource.readRows(loadTable(), Predicates.alwaysTrue())).hasSize(2);
+    assertThat(TestSource.readRows(catalog.loadTable("second"), Predicates.alwaysTrue()))
+        .hasSize(2);
+  }
+
+  @Test
   void refusesFileWithoutColumnOfLaterSpecification() throws IOException {
     IcebergTestSource source = (IcebergTestSource) createSource("iceberg2");
     source.table.updateSchema().addColumn("region", Types.IntegerType.get()).commit();

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Streams;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;
@@ -46,6 +47,9 @@ final class IcebergDeletes {
   private final Map<String, List<DeleteFile>> deletesByPath = new HashMap<>();
   private final PartitionMap<List<DeleteFile>> deletesByPartition;
 
+  /** For a specification whose partitions cannot be compared. */
+  private final Map<Integer, List<DeleteFile>> deletesBySpecId = new HashMap<>();
+
   /** By the identity of a position delete file, its positions in each data file. */
   private final LoadingCache<DeleteFile, Map<String, RoaringBitmap>> positions =
       CacheBuilder.newBuilder()
@@ -70,19 +74,31 @@ final class IcebergDeletes {
       List<DeleteFile> group =
           path != null
               ? deletesByPath.computeIfAbsent(path, unused -> new ArrayList<>())
-              : deletesByPartition.computeIfAbsent(
-                  delete.specId(), delete.partition(), ArrayList::new);
+              : hasDroppedColumn(metadata, delete.specId())
+                  ? deletesBySpecId.computeIfAbsent(delete.specId(), unused -> new ArrayList<>())
+                  : deletesByPartition.computeIfAbsent(
+                      delete.specId(), delete.partition(), ArrayList::new);
       group.add(delete);
     }
   }
 
+  /**
+   * Returns whether the specification has a field of a dropped column. Iceberg replaces its values
+   * with null in each manifest that it rewrites, so a file and its deletes may then differ in it.
+   */
+  static boolean hasDroppedColumn(TableMetadata metadata, int specId) {
+    return metadata.spec(specId).fields().stream()
+        .anyMatch(field -> metadata.schema().findField(field.sourceId()) == null);
+  }
+
   /** Returns the delete files that may apply to {@code file}. */
   List<DeleteFile> listDeletes(ContentFile<?> file) {
-    if (deletesByPath.isEmpty() && deletesByPartition.isEmpty()) {
+    if (deletesByPath.isEmpty() && deletesByPartition.isEmpty() && deletesBySpecId.isEmpty()) {
       return List.of();
     }
-    return Stream.concat(
+    return Streams.concat(
             Stream.ofNullable(deletesByPath.get(file.location())),
+            Stream.ofNullable(deletesBySpecId.get(file.specId())),
             Stream.ofNullable(deletesByPartition.get(file.specId(), file.partition())))
         .flatMap(List::stream)
         .filter(delete -> delete.dataSequenceNumber() >= file.dataSequenceNumber())

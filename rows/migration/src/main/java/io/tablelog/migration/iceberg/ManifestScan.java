@@ -79,6 +79,11 @@ record ManifestScan(
                         oldDeletes.containsKey(key) ? oldDeletes.get(key) : newDeletes.get(key)))
             .toList();
 
+    if (changedDeletes.stream()
+        .anyMatch(delete -> IcebergDeletes.hasDroppedColumn(metadata, delete.specId()))) {
+      return Optional.empty();
+    }
+
     Map<String, Optional<Partition>> removed = new ConcurrentHashMap<>();
     Set<String> oldEntries = ConcurrentHashMap.newKeySet();
     visitEntries(
