@@ -2,8 +2,9 @@
 
 Found by model-made directed tests of 9b1592aa.
 
-- **Symptom.** After `address.zip` was dropped and a column `"address.zip"` was added, loads got 400.
+- **Symptom.** After `address.zip` was dropped and a column `"address.zip"` was added, loads got 400. So did those of a table with imports, while two live fields had or had had one dotted path.
 - **Cause.** Iceberg indexes a name mapping by dotted path, and the mapping has former names too.
-- **Fix.** A dropped name yields to a live one. If the names of two live fields collide, a table without imports maps only its current names. One with imports is refused with the path, because omitting either name would read that column as null.
-- **Why the rest stays.** Iceberg's Java reader looks a file's column up by its dotted path, so one mapping cannot serve both a column `"a.b"` and a member `b` of `a`, and imported files may have both. Omitting a name is right only if no imported file has it. Neither the log nor the definition records that, so the export would have to read every imported footer. That was not built.
-- **Test.** The expected failure `mapsImportsWithAFormerPathOfTwoLiveFields`, and `IcebergLayoutTest.mapsAPathOfBothADroppedAndALiveFieldToTheLiveOne` and `refusesAFormerPathOfTwoLiveFieldsOnlyWithImports`
+- **Fix.** A dropped name yields to a live one. If the names of two live fields collide, a table without imports maps only its current names. One with imports omits the later name, and the export reads the footer of each imported file without field ids.
+  A file that stores the omitted name is a misread file, so Java clients are refused until `compact --all`. No mapping could serve files with both paths.
+- **Cost.** Those reads and one full export, only for a table with such a collision.
+- **Test.** `IcebergForeignFileTest.loadsImportsWithAFormerPathOfTwoLiveFields`, and `IcebergLayoutTest.mapsAPathOfBothADroppedAndALiveFieldToTheLiveOne` and `omitsTheNameOfAnAddedColumnWhosePathAnImportMayHave`.

@@ -143,6 +143,41 @@ class IcebergForeignFileTest extends IcebergAppendFixture {
         .hasMessageContaining("'userId' has another letter case");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void loadsImportsWithAFormerPathOfTwoLiveFields(boolean storesBothPaths) throws IOException {
+    TableDefinition definition = TableDefinition.parseText("x int, a struct<b int>");
+    Table imported = catalog.createTable("imported", definition);
+    Path first =
+        new ForeignFile("optional int32 x; optional group a { optional int32 b; }")
+            .addRow(row -> row.append("x", 1).addGroup("a").append("b", 2))
+            .writeFile(source.resolve("first"));
+    imported.importFiles(
+        first.getParent().toString(), List.of(describeFile(definition, first, false)));
+    IcebergReader reader = openReader("/iceberg");
+    assertThat(reader.readRows(imported)).hasSize(1);
+    imported.alterTable(SchemaChange.renameColumn("a", "s"), SchemaChange.renameColumn("x", "a.b"));
+
+    assertThat(
+            reader.readRows(
+                imported,
+                Expressions.and(Expressions.equal("a.b", 1), Expressions.equal("s.b", 2))))
+        .hasSize(1);
+
+    Path second =
+        new ForeignFile("optional int32 %s;".formatted(storesBothPaths ? "a.b" : "x"), 3)
+            .writeFile(source.resolve("second"));
+    imported.importFiles(
+        second.getParent().toString(),
+        List.of(describeFile(imported.getSnapshot().getDefinition(), second, false)));
+    if (storesBothPaths) {
+      assertThatThrownBy(() -> reader.loadTable(imported))
+          .hasMessageContainingAll("'a.b'", "compact --all");
+    } else {
+      assertThat(reader.readRows(imported, Expressions.equal("a.b", 3))).hasSize(1);
+    }
+  }
+
   @Test
   void refusesTheLineageOfASourceOnlyInFormat3() throws IOException {
     Table migrated =

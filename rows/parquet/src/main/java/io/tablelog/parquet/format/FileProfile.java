@@ -44,6 +44,8 @@ public record FileProfile(Map<Defect, String> columnsByDefect) {
     UNNUMBERED_COLUMN("no field id, although other columns have one"),
     /** The reader compares names exactly, and misses the column. */
     UNMAPPED_SPELLING("another letter case than the table's name mapping"),
+    /** The reader looks a name up by its dotted path, and finds the other field. */
+    AMBIGUOUS_PATH("a dotted path that another field has or had"),
     /** In format 3, the reader prefers the stored values to the table's lineage. */
     FOREIGN_LINEAGE("the row lineage of another table");
 

@@ -7,7 +7,9 @@ import io.tablelog.core.schema.TableDefinition;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -36,6 +38,15 @@ public record StoredSchema(ParquetField root, boolean hasFieldIds, TableDefiniti
                 !isDeclared(member)
                     && !ignoredIds.contains(member.fieldId())
                     && !isMetadata(member));
+  }
+
+  /** Returns the stored name of a field without an id, if it and its table's id are selected. */
+  public Optional<String> findUnnumberedName(BiPredicate<Integer, String> isSelected) {
+    return streamMembers()
+        .filter(member -> member.stored().getFieldId().isEmpty())
+        .filter(member -> isSelected.test(member.fieldId(), member.stored().getName()))
+        .map(member -> member.stored().getName())
+        .findFirst();
   }
 
   /** Returns the defects of a foreign file that depend on the table. */

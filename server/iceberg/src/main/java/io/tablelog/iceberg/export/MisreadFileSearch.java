@@ -19,6 +19,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
 import io.tablelog.core.state.MigrationSources;
+import io.tablelog.iceberg.metadata.MappedNames;
 import io.tablelog.iceberg.metadata.MisreadFiles;
 import io.tablelog.parquet.format.ExactFileNames;
 import io.tablelog.parquet.format.FileProfile;
@@ -34,6 +35,7 @@ import io.tablelog.storage.StorageException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -62,7 +64,8 @@ public final class MisreadFileSearch {
   private record Content(ParquetField root, FileProfile profile) {}
 
   /** One version of a table in one Iceberg format. */
-  private record Target(ObjectStore store, TableDefinition definition, int icebergFormat) {}
+  private record Target(
+      ObjectStore store, TableDefinition definition, MappedNames names, int icebergFormat) {}
 
   private final FileStores stores;
   private final Interner<Content> contents = Interners.newWeakInterner();
@@ -109,6 +112,7 @@ public final class MisreadFileSearch {
                 + Math.max(
                     header.getFileCount() / MAX_FILE_COUNT,
                     header.getByteCount() / MAX_BYTE_COUNT));
+    Target target = new Target(tableStore, definition, new MappedNames(definition), icebergFormat);
     List<Inspection> imported = new ArrayList<>();
     List<Inspection> footers = new ArrayList<>();
     List<Inspection> written = new ArrayList<>();
@@ -129,11 +133,12 @@ public final class MisreadFileSearch {
         skipped.setSeverity(MisreadFile.Severity.UNINSPECTED);
       }
       if (isForeign
-          && (needsFooter(file, header, hasCollections) || (needsValues && footers.isEmpty()))) {
+          && (needsFooter(file, header, hasCollections)
+              || (!file.hasFieldIds() && target.names().omitsAnyName())
+              || (needsValues && footers.isEmpty()))) {
         footers.add(new Inspection(file, false));
       }
     }
-    Target target = new Target(tableStore, definition, icebergFormat);
     return MisreadFiles.findMostSevere(
         Stream.of(
             skipped.build(),
@@ -162,7 +167,10 @@ public final class MisreadFileSearch {
       return inspectFiles(inspections, concurrency, target);
     } catch (StorageException | IllegalArgumentException failure) {
       return MisreadFile.newBuilder()
-          .setSeverity(MisreadFile.Severity.FILTERED_READS)
+          .setSeverity(
+              target.names().omitsAnyName()
+                  ? MisreadFile.Severity.ALL_READS
+                  : MisreadFile.Severity.FILTERED_READS)
           .setDescription("the server cannot read its imported files: " + failure.getMessage())
           .build();
     }
@@ -246,12 +254,16 @@ public final class MisreadFileSearch {
     if (file.findUpload() != null) {
       return content.profile();
     }
-    FileProfile profile =
-        content
-            .profile()
-            .withDefectsOf(
-                new StoredSchema(content.root(), file.hasFieldIds(), target.definition())
-                    .findDefects());
+    StoredSchema stored = new StoredSchema(content.root(), file.hasFieldIds(), target.definition());
+    FileProfile profile = content.profile().withDefectsOf(stored.findDefects());
+    if (target.names().omitsAnyName()) {
+      profile =
+          stored
+              .findUnnumberedName(target.names()::omitsName)
+              .map(name -> new FileProfile(Map.of(FileProfile.Defect.AMBIGUOUS_PATH, name)))
+              .map(profile::withDefectsOf)
+              .orElse(profile);
+    }
     return target.icebergFormat() >= 3
         ? profile
         : profile.withoutDefect(FileProfile.Defect.FOREIGN_LINEAGE);

@@ -129,6 +129,8 @@ public final class IcebergLayout {
   public boolean canReuseManifestsOf(IcebergLayout other) {
     return Collections.indexOfSubList(specs, other.specs) == 0
         && !addsSpellingTo(other.definition)
+        && (definition.equals(other.definition)
+            || new MappedNames(definition).omitsSameNames(new MappedNames(other.definition)))
         && schema.columns().stream()
             .filter(column -> column.type().isPrimitiveType())
             .filter(column -> column.fieldId() <= other.definition.getLastFieldId())
@@ -170,7 +172,9 @@ public final class IcebergLayout {
     // Readers find the columns of imported files, which have no field ids, by this mapping.
     properties.put(
         TableProperties.DEFAULT_NAME_MAPPING,
-        NameMappingParser.toJson(new NameMapper(definition, schema).createMapping(hasImports)));
+        NameMappingParser.toJson(
+            new NameMapper(definition, schema, new MappedNames(definition))
+                .createMapping(hasImports)));
     // If the export is registered in another catalog, that one must not delete data files.
     properties.put(TableProperties.GC_ENABLED, "false");
     if (hasImports) {

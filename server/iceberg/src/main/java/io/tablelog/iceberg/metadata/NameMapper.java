@@ -1,6 +1,5 @@
 package io.tablelog.iceberg.metadata;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static io.tablelog.core.schema.Schema.ROOT_ID;
 
 import io.tablelog.core.format.RetiredNameProto;
@@ -20,41 +19,28 @@ import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMapping;
 
 /** Maps current and former names to field ids. Iceberg allows each dotted path only once. */
-record NameMapper(TableDefinition definition, Schema schema) {
-  /** Throws {@link IllegalArgumentException} if a reader could miss a live imported column. */
+record NameMapper(TableDefinition definition, Schema schema, MappedNames mappedNames) {
   NameMapping createMapping(boolean hasImports) {
+    if (!hasImports && mappedNames.omitsAnyName()) {
+      return MappingUtil.create(schema);
+    }
     Set<String> usedPaths = new HashSet<>();
     for (int fieldId : definition.getSchema().getFieldsById().keySet()) {
-      for (String path : listPaths(fieldId)) {
-        if (!usedPaths.add(path)) {
-          checkArgument(
-              !hasImports,
-              "Two fields have or had the path '%s', so Iceberg readers cannot distinguish them in imported files; copy one to a new column and drop it",
-              path);
-          return MappingUtil.create(schema);
-        }
-      }
+      usedPaths.addAll(mappedNames.listDottedPaths(fieldId));
     }
     return NameMapping.of(mapFields(ROOT_ID, definition.getSchema().getFields(), usedPaths));
   }
 
-  private List<String> listPaths(int fieldId) {
-    int parentId = definition.getSchema().getParentId(fieldId);
-    return definition.getImportedSpellings(fieldId).stream()
-        .flatMap(name -> listPaths(parentId, name).stream())
-        .toList();
-  }
-
-  private List<String> listPaths(int parentId, String name) {
+  private List<String> listPathPrefixes(int parentId) {
     return parentId == ROOT_ID
-        ? List.of(name)
-        : listPaths(parentId).stream().map(parentPath -> parentPath + "." + name).toList();
+        ? List.of("")
+        : mappedNames.listDottedPaths(parentId).stream().map(path -> path + ".").toList();
   }
 
   private MappedFields mapFields(int parentId, List<Field> fields, Set<String> usedPaths) {
     List<MappedField> mapped = new ArrayList<>();
     for (Field field : fields) {
-      List<String> names = definition.getImportedSpellings(field.id());
+      List<String> names = mappedNames.listNames(field.id());
       List<Field> children = field.type().getChildren();
       mapped.add(
           children.isEmpty()
@@ -64,7 +50,7 @@ record NameMapper(TableDefinition definition, Schema schema) {
     mapped.addAll(
         mapDroppedFields(
             parentId,
-            listPaths(parentId, ""),
+            listPathPrefixes(parentId),
             TableDefinitionCodec.encodeDefinition(definition).getRetiredNamesList(),
             usedPaths));
     return MappedFields.of(mapped);

@@ -2,16 +2,15 @@ package io.tablelog.iceberg.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.assertj.core.api.Assertions.catchIllegalArgumentException;
 
 import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.schema.Value;
 import io.tablelog.storage.MemoryObjectStore;
-import io.tablelog.testing.KnownBugs;
 import java.math.BigDecimal;
 import java.time.InstantSource;
 import java.util.List;
@@ -38,17 +37,24 @@ final class IcebergLayoutTest {
   }
 
   @Test
-  void mapsImportsWithAFormerPathOfTwoLiveFields() throws Exception {
-    IcebergLayout altered =
+  void omitsTheNameOfAnAddedColumnWhosePathAnImportMayHave() {
+    IcebergLayout renamed =
         createLayout(
             TableDefinition.parseText("x int, a struct<b int>")
-                .applyChanges(
-                    SchemaChange.renameColumn("a", "s"), SchemaChange.renameColumn("x", "a.b")));
+                .applyChanges(SchemaChange.renameColumn("a", "s")));
+    IcebergLayout altered =
+        createLayout(
+            renamed
+                .getDefinition()
+                .applyChanges(SchemaChange.addColumn("\"a.b\"", PrimitiveType.INT)));
 
-    var refusal = catchIllegalArgumentException(() -> altered.createProperties(true));
+    NameMapping mapping =
+        NameMappingParser.fromJson(
+            altered.createProperties(true).get(TableProperties.DEFAULT_NAME_MAPPING));
 
-    KnownBugs.expectFailure(
-        "iceberg-retired-name-fails-every-load", () -> assertThat(refusal).isNull());
+    assertThat(mapping.find("a", "b").id()).isEqualTo(3);
+    assertThat(mapping.find("s", "b").id()).isEqualTo(3);
+    assertThat(altered.canReuseManifestsOf(renamed)).isFalse();
   }
 
   /** pyiceberg refuses an imported file with a member that the mapping lacks. */
@@ -89,7 +95,7 @@ final class IcebergLayoutTest {
   }
 
   @Test
-  void refusesAFormerPathOfTwoLiveFieldsOnlyWithImports() {
+  void mapsAFormerPathOfTwoLiveFieldsToTheFirstOnlyWithImports() {
     IcebergLayout altered =
         createLayout(
             TableDefinition.parseText("x int, a struct<b int>")
@@ -101,9 +107,12 @@ final class IcebergLayoutTest {
             altered.createProperties(false).get(TableProperties.DEFAULT_NAME_MAPPING));
 
     assertThat(mapping.find("a.b").id()).isEqualTo(1);
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> altered.createProperties(true))
-        .withMessageContaining("'a.b'");
+    assertThat(
+            NameMappingParser.fromJson(
+                    altered.createProperties(true).get(TableProperties.DEFAULT_NAME_MAPPING))
+                .find("a.b")
+                .id())
+        .isEqualTo(3);
   }
 
   @Test
