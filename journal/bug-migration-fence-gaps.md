@@ -11,4 +11,4 @@ The manual admitted it.
 **What no fix can prevent.** An unconditional PUT replaces any object, so such a writer also overwrites the commits of other Delta writers. A `VACUUM` or `remove_orphan_files` that has begun deletes only what its snapshot lacks, which would damage the source equally.
 A shallow clone leaves no trace in its source, whose own `VACUUM` deletes the same files. The guide's cut-over stops or copies all three.
 
-**Test.** `SourceFenceTest.reportsACommitAfterTheAdoption` and `ignoresTheCommitsOfALaterTableAtTheSameRoot`. `ConcurrentErasureTest` covers the two races of erasure with adopted files, and each test fails without its guard.
+**Test.** `SourceFenceTest.reportsACommitAfterTheAdoption` and `ignoresTheCommitsOfALaterTableAtTheSameRoot`. `ConcurrentErasureTest` covers the two races of erasure with adopted files, and each test fails without its guards. The early redaction has two, either of which suffices: the limit of the horizon, and the sweep before a redaction.

@@ -100,6 +100,11 @@ public final class MigrationStep implements AutoCloseable {
     return table.getCatalog().findLostSourceCommit(table.getDirectory(), stores);
   }
 
+  /** Returns the readable tables with an import of a location that overlaps {@code root}. */
+  public static List<String> listImportingTables(Catalog catalog, String root) {
+    return new ImportingTables(catalog, root).listNames();
+  }
+
   /** Returns the store of the table of {@code snapshot}. */
   public static ObjectStore getTableStore(Snapshot snapshot) {
     return snapshot.getSession().getParts().getObjectStore();

@@ -1,7 +1,7 @@
 package io.tablelog.core.commit;
 
 /** Compares the locations of imported directories and files. */
-final class ImportLocations {
+public final class ImportLocations {
   private ImportLocations() {}
 
   /** Returns whether {@code path} is {@code location} or lies under it. */
@@ -9,7 +9,7 @@ final class ImportLocations {
     return (path + "/").startsWith(location.endsWith("/") ? location : location + "/");
   }
 
-  static boolean haveOverlap(String first, String second) {
+  public static boolean haveOverlap(String first, String second) {
     return containsPath(first, second) || containsPath(second, first);
   }
 }

@@ -10,6 +10,8 @@ import io.tablelog.client.MigrationStep;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.client.TablelogException;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.format.StreamPosition;
 import io.tablelog.core.state.MigrationSources;
@@ -46,6 +48,10 @@ record Adoption(
     MigrationStep.requireStepRight(table.getSnapshot());
     OwnerMarker marker = new OwnerMarker(storage, followed.getRoot(), table);
     marker.checkAvailable();
+    if (followed.getOwnsFiles()) {
+      MigrationStep.listImportingTables(table.getCatalog(), followed.getRoot())
+          .forEach(this::checkNoFileUnderRoot);
+    }
     // Whatever takes time in proportion to the table, or may be refused, precedes the fence.
     long verifiedVersion =
         retryConflicts(
@@ -89,6 +95,22 @@ record Adoption(
               "%s. The source is fenced; run adopt again".formatted(failure.getMessage()), failure);
     }
     return finishAdoption(result);
+  }
+
+  private void checkNoFileUnderRoot(String tableName) {
+    for (DataFile file :
+        table
+            .getCatalog()
+            .loadTable(tableName)
+            .getSnapshot()
+            .iterateFiles(Predicates.alwaysTrue())) {
+      checkArgument(
+          !file.getPhysicalPath().startsWith(followed.getRoot() + "/"),
+          "table %s has imported its file %s, which cleanup may delete after the adoption. Copy the files with `tablelog compact %s --all`, or drop that table",
+          tableName,
+          file.getPhysicalPath(),
+          tableName);
+    }
   }
 
   private MigrationResult commitAdoption(OwnerMarker marker) {

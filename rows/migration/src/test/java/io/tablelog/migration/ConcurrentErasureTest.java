@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
@@ -15,6 +16,8 @@ import io.tablelog.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -40,7 +43,7 @@ class ConcurrentErasureTest extends MigrationTestBase {
       commitEmptyBatch(BatchId.of("before", batchNumber));
     }
     loadTable().restoreVersion(adoptedVersion);
-    String restoreKey = findRestoreKey();
+    String restoreKey = Iterables.getOnlyElement(listLogKeys("restore"));
     for (int batchNumber = 0; batchNumber < 3; batchNumber++) {
       commitEmptyBatch(BatchId.of("after", batchNumber));
     }
@@ -97,14 +100,16 @@ class ConcurrentErasureTest extends MigrationTestBase {
     return pass;
   }
 
-  private String findRestoreKey() throws IOException {
-    for (long sequence = 1; ; sequence++) {
-      String key = LogFile.getKey(sequence);
-      if (Files.readString(Path.of(loadTable().getLocation(), key), ISO_8859_1)
-          .contains("restore")) {
-        return key;
+  /** Returns the keys of the log objects that contain {@code text}. */
+  private List<String> listLogKeys(String text) throws IOException {
+    Path root = Path.of(loadTable().getLocation());
+    List<String> keys = new ArrayList<>();
+    for (long sequence = 1; Files.exists(root.resolve(LogFile.getKey(sequence))); sequence++) {
+      if (Files.readString(root.resolve(LogFile.getKey(sequence)), ISO_8859_1).contains(text)) {
+        keys.add(LogFile.getKey(sequence));
       }
     }
+    return keys;
   }
 
   /** Delays the requests for the table's {@code key} once {@link #isArmed} is set. */

@@ -323,4 +323,27 @@ class SourceFenceTest extends MigrationTestBase {
 
     assertThat(loadTable().verifyTable().problems()).isEmpty();
   }
+
+  @Test
+  void refusesToOwnFilesThatAnotherTableHasImported() throws IOException {
+    TestSource source = createSource("delta");
+    ModelFile file = source.appendFile(1);
+    Path log = Files.move(source.root.resolve("_delta_log"), directory.resolve("log"));
+    TableDefinition definition = TableDefinition.parseText("id bigint, part int");
+    Table archive = catalog.createTable("archive", definition);
+    importFiles(archive, source.root, ImportMode.STRICT);
+    Path otherDirectory = Files.createDirectory(Path.of(source.root + "-other"));
+    Files.copy(file.path(), otherDirectory.resolve("0.parquet"));
+    importFiles(catalog.createTable("unrelated", definition), otherDirectory, ImportMode.STRICT);
+    Files.move(log, source.root.resolve("_delta_log"));
+    migrateSource(source);
+
+    assertThatThrownBy(() -> adoptSource(source))
+        .hasMessageContainingAll("table archive", file.path().toString());
+
+    source.appendFile(1);
+    archive.restoreVersion(1);
+    adoptSource(source);
+    source.assertSameRows(loadTable());
+  }
 }
