@@ -8,4 +8,6 @@ Model-made tests of 0b923a3e found it.
 
 **Fix.** Every run checks it.
 
+The model-made script's stand-in catalog cannot create the fence table, so its `adopt` needs `--force`. With that, the script and its control pass.
+
 **Test.** `SourceFenceTest.refusesToFollowASourceThatAnotherTableHasAdopted`.

@@ -820,6 +820,24 @@ final class IcebergCatalogTest extends ServerFixture {
     assertThat(planLocations(reader.loadTable(IDENTIFIER).newScan())).isEqualTo(listLocations());
   }
 
+  @Test
+  void givesRestoredRowsANewSequenceNumber() throws Exception {
+    appendFiles("a", 1);
+    long appendedVersion = table.getSnapshot().getVersion();
+    table.restoreVersion(1);
+    long restoredVersion = table.restoreVersion(appendedVersion).version();
+    long sequenceNumber;
+    try (CloseableIterable<FileScanTask> tasks =
+        openReader(server, "client").loadTable(IDENTIFIER).newScan().planFiles()) {
+      sequenceNumber = tasks.iterator().next().file().dataSequenceNumber();
+    }
+
+    KnownBugs.expectFailure(
+        "iceberg-update-version-misses-restored-rows",
+        "expected: 4L but was: 2L",
+        () -> assertThat(sequenceNumber).isEqualTo(restoredVersion));
+  }
+
   private void replaceByRename(TableDefinition definition, String temporaryName) {
     table = catalog.createTable(temporaryName, definition);
     appendFiles(temporaryName, 2_100);

@@ -1,0 +1,13 @@
+# A reader of update versions misses restored rows (open)
+
+The manual admitted it.
+
+**Symptom.** A job that selects `_last_updated_sequence_number > N` on `/iceberg-v3` misses the rows that a restore or revert brings back.
+
+**Cause.** Those rows keep their former update version, as after a rollback of Iceberg's own table.
+
+**Why no export can fix it.** A reader takes a manifest's sequence number only for a row whose file stores no update version. Every compacted, updated or reverted row stores one, and a restore writes no data file.
+A restore of a deletion vector also returns only some rows of a file, for which the manifest has one number. So the remedy would make `restore` rewrite the table's changed files, and would take from a second revert the version by which it finds its rows.
+It was not built. The change feed reports these rows, and the deleted ones, which such a job misses too.
+
+**Test.** `IcebergCatalogTest.givesRestoredRowsANewSequenceNumber`, an expected failure.
