@@ -26,7 +26,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -95,7 +97,7 @@ public final class CommitLoop {
     this.pacing = new Pacing(serverAddress, scheduler, isStoreThrottled);
     this.inboxReader =
         new InboxReader(store, follower, log, pacing, scheduler, loop, this::startCommit);
-    this.inboxWriter = new InboxWriter(store, scheduler);
+    this.inboxWriter = new InboxWriter(store, scheduler, pacing, loop);
     this.admission =
         new CommitAdmission(
             follower,
@@ -232,6 +234,7 @@ public final class CommitLoop {
         return;
       }
       if (delegateRound(round, state, head)) {
+        prioritizeAnswers(decided, round.getLocalCommits());
         waitForReceipts(head, decided);
         return;
       }
@@ -270,6 +273,21 @@ public final class CommitLoop {
     return acceptsOffer && expectsReceipts;
   }
 
+  /**
+   * Only an empty round answers without a write, and a steady flow of lease renewals would keep
+   * every round from being empty. So the requests that need no record pass those, but no entry.
+   */
+  private static void prioritizeAnswers(List<Decided> decided, List<PendingCommit> recorded) {
+    Set<PendingCommit> recordedSet = new HashSet<>(recorded);
+    for (Decided one : decided) {
+      if (!recordedSet.contains(one.pending())) {
+        one.pending().needsOnlyAnswer = true;
+      } else if (one.pending().request.getRecord().hasEntry()) {
+        return;
+      }
+    }
+  }
+
   /** Refusals are not logged, so the next round decides the requests again at the new head. */
   private void waitForReceipts(LogObject head, List<Decided> decided) {
     discardRound(head.getSequence() + 1, decided);
@@ -299,6 +317,7 @@ public final class CommitLoop {
           continue;
         }
         queue.remove();
+        pending.needsOnlyAnswer = false;
         if (appends.tryDelayAppend(pending)) {
           continue;
         }
@@ -339,7 +358,10 @@ public final class CommitLoop {
   private void sortQueueByPriority() {
     List<PendingCommit> sorted =
         queue.stream()
-            .sorted(Comparator.comparingInt(PendingCommit::getPriority).reversed())
+            .sorted(
+                Comparator.<PendingCommit, Boolean>comparing(pending -> pending.needsOnlyAnswer)
+                    .thenComparingInt(PendingCommit::getPriority)
+                    .reversed())
             .toList();
     queue.clear();
     queue.addAll(sorted);

@@ -16,6 +16,8 @@ import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 
 /** Stores this process's requests in the inbox. Confined to the loop's executor. */
 final class InboxWriter {
@@ -29,11 +31,16 @@ final class InboxWriter {
 
   private final ObjectStore store;
   private final Scheduler scheduler;
+  private final Pacing pacing;
+  private final Executor loop;
   private final Cache<HashCode, InboxCopy> suspendedCopies =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_SUSPENDED_COPY_COUNT).build();
   private CompletableFuture<Void> slotWrite = CompletableFuture.completedFuture(null);
+  private int slotIndex;
 
-  InboxWriter(ObjectStore store, Scheduler scheduler) {
+  InboxWriter(ObjectStore store, Scheduler scheduler, Pacing pacing, Executor loop) {
+    this.pacing = pacing;
+    this.loop = loop;
     this.store = store;
     this.scheduler = scheduler;
   }
@@ -49,11 +56,10 @@ final class InboxWriter {
   boolean storeCommits(
       List<PendingCommit> commits, TableState state, InboxOffer offer, Duration timeout) {
     long nowNanos = scheduler.getNanoTime();
+    Predicate<PendingCommit> isOverdue =
+        pending -> pending.storeCount > 0 && nowNanos - pending.storedNanos >= timeout.toNanos();
     if (commits.stream()
-        .allMatch(
-            one ->
-                one.storeCount > 0
-                    && (nowNanos - one.storedNanos < timeout.toNanos() || !slotWrite.isDone()))) {
+        .allMatch(one -> one.storeCount > 0 && !(isOverdue.test(one) && slotWrite.isDone()))) {
       return true;
     }
     InboxSlot.Builder slot =
@@ -61,13 +67,23 @@ final class InboxWriter {
             .setWriteId(scheduler.nextRandomLong())
             .setBaseSequence(state.getSequence())
             .setBaseChecksum(state.position().checksum());
+    // Each further slot of this writer would enlarge the offer, and slow every poll down.
+    boolean replacesSlot =
+        slotWrite.isDone()
+            && slotIndex < offer.getSlotCount()
+            && commits.stream().anyMatch(pending -> pending.storeCount > 0)
+            && commits.stream().noneMatch(isOverdue);
+    boolean isIgnored = false;
     for (PendingCommit pending : commits) {
       if (pending.inboxCopy == null) {
         pending.inboxCopy = new InboxCopy(scheduler.nextRandomLong(), state.getSequence());
       }
       pending.inboxCopy.restartLifetime(state.getSequence());
-      pending.storedNanos = nowNanos;
-      pending.storeCount++;
+      // A copy that only accompanies a newer request does not show that the last one was ignored.
+      if (pending.storeCount == 0 || isOverdue.test(pending)) {
+        pending.storedNanos = nowNanos;
+        isIgnored |= ++pending.storeCount % (MAX_IGNORED_COPY_COUNT + 1) == 0;
+      }
       InboxRequest stored =
           describeRequest(pending, state).setId(pending.inboxCopy.getRequestId()).build();
       if (stored.getRequest().getRequiredFeaturesCount() == 0) {
@@ -76,11 +92,15 @@ final class InboxWriter {
         slot.addFeatureRequests(stored);
       }
     }
-    int index = Math.floorMod(scheduler.nextRandomLong(), Math.max(1, offer.getSlotCount()));
+    if (!replacesSlot) {
+      slotIndex = Math.floorMod(scheduler.nextRandomLong(), Math.max(1, offer.getSlotCount()));
+    }
     // A failed write is repeated after the timeout, like an overwritten one.
-    slotWrite = InboxSlots.writeSlot(store, index, slot.build());
-    return commits.stream()
-        .allMatch(pending -> pending.storeCount % (MAX_IGNORED_COPY_COUNT + 1) != 0);
+    slotWrite = InboxSlots.writeSlot(store, slotIndex, slot.build());
+    var unused =
+        slotWrite.thenRunAsync(
+            () -> pacing.recordWrite(Duration.ofNanos(scheduler.getNanoTime() - nowNanos)), loop);
+    return !isIgnored;
   }
 
   /**

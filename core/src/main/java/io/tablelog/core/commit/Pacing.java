@@ -54,6 +54,9 @@ final class Pacing {
   /** Bounds the delay after a probe that has waited for the end of an outage. */
   private static final Duration MAX_PROBE_DELAY = Duration.ofSeconds(1);
 
+  /** Polling ends after a few empty polls, which must outlast a writer's write of its slot. */
+  private static final int POLLS_PER_SLOW_WRITE = 3;
+
   private static final Duration MAX_POLL_DELAY = Duration.ofMillis(60);
   private static final Duration MAX_SLOW_POLL_DELAY = Duration.ofSeconds(1);
 
@@ -95,6 +98,8 @@ final class Pacing {
   private long contendedUntilNanos;
   private long attemptNanos;
   private Duration lastAttemptTime = Duration.ZERO;
+  private Duration lastWriteTime = Duration.ZERO;
+  private Duration previousWriteTime = Duration.ZERO;
   private Duration lastProbeTime = Duration.ZERO;
 
   /** The time of the slowest recent probe, which each faster one halves. */
@@ -132,6 +137,7 @@ final class Pacing {
       expectsBurstUntilNanos = scheduler.getNanoTime() + BURST_DETECTION_WINDOW.toNanos();
     }
     isFirstAttempt = false;
+    recordWrite(Duration.ofNanos(nanos));
     lastAttemptTime = Comparators.min(Duration.ofNanos(nanos), MAX_COUNTED_ATTEMPT_TIME);
     // The cap keeps one stall or outage from distorting the average.
     attemptNanos =
@@ -160,8 +166,22 @@ final class Pacing {
       return THROTTLED_READ_DELAY;
     }
     return Comparators.max(
-        Comparators.min(getAttemptTime(), MAX_POLL_DELAY),
+        Comparators.max(
+            Comparators.min(getAttemptTime(), MAX_POLL_DELAY),
+            getSlowWriteTime().dividedBy(POLLS_PER_SLOW_WRITE)),
         Comparators.min(lastPollTime.minus(NORMAL_POLL_TIME).multipliedBy(2), MAX_SLOW_POLL_DELAY));
+  }
+
+  /** Returns the time of the last two writes, or zero unless both were slow. */
+  private Duration getSlowWriteTime() {
+    Duration writeTime = Comparators.min(lastWriteTime, previousWriteTime);
+    return writeTime.toMillis() > MAX_INBOX_ATTEMPT_TIME_MS ? writeTime : Duration.ZERO;
+  }
+
+  /** Records the time of a write of a log object or of an inbox slot. */
+  void recordWrite(Duration writeTime) {
+    previousWriteTime = lastWriteTime;
+    lastWriteTime = Comparators.min(writeTime, MAX_COUNTED_ATTEMPT_TIME);
   }
 
   /** Returns the attempt time for an offer. It sets the timeout, so it grows with read times. */
@@ -339,6 +359,7 @@ final class Pacing {
   Duration getInboxTimeout(LogObject head) {
     Duration storageTime =
         hasLostLastAttempt() ? Comparators.max(peakProbeTime, lastAttemptTime) : peakProbeTime;
+    storageTime = Comparators.max(storageTime, getSlowWriteTime());
     return Comparators.max(
         getMinInboxTimeout(head), storageTime.multipliedBy(STORAGE_TIMES_PER_INBOX_TIMEOUT));
   }

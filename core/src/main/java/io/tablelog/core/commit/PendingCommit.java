@@ -61,10 +61,13 @@ final class PendingCommit {
   /** Whether a copy was refused with a receipt, which a committer logs only with a hold. */
   boolean hasLoggedHold;
 
-  /** How often this process has stored the request in the inbox. */
+  /** Counts the request's first copy in the inbox, and each one that followed a timeout. */
   int storeCount;
 
   long storedNanos;
+
+  /** Whether the last round, which went to the inbox, decided the request without a record. */
+  boolean needsOnlyAnswer;
 
   PendingCommit(CommitRequest request, RequestContext context) {
     this.request = request;
@@ -85,6 +88,10 @@ final class PendingCommit {
     this.context = RequestContext.NONE;
     this.inboxRequest = stored;
     this.inboxCopy = new InboxCopy(stored.getId(), baseSequence);
+  }
+
+  boolean hasIgnoredCopy() {
+    return storeCount > 1;
   }
 
   void recordPostponement() {

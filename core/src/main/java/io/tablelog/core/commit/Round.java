@@ -330,7 +330,10 @@ final class Round {
       hold.setOutcome(
           pending.hasLoggedHold
               ? HoldResponse.Outcome.GRANTED
-              : tryHold(pending.request, commit, hold));
+              : pending.hasIgnoredCopy()
+                  // The committer has probably denied the hold, which it does not log.
+                  ? HoldResponse.Outcome.TABLE_BUSY
+                  : tryHold(pending.request, commit, hold));
       hold.setDurationMs(reservations.findRemainingTime(commit.getTransactionLeaseId()).toMillis());
     } else if (hold.getEarlierReservationCount() == 0) {
       return Decision.refuseCommit(refusal);

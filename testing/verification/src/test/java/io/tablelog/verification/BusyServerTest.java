@@ -19,8 +19,11 @@ import io.tablelog.verification.SimulatedStorage.Request;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +58,65 @@ class BusyServerTest extends ScenarioTest {
       loop.runUntil(result::isDone, Duration.ofSeconds(10));
       assertThat(result).isCompleted();
     }
+    assertThat(stopStreams()).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void pollsFewSlotsForOneBusyDirectWriterEvenIfPollsAreSlow() {
+    Cluster.Client client = cluster.startClient("direct", false);
+    Set<String> polledKeys = new HashSet<>();
+    storage.extraLatency =
+        request -> {
+          if (request.node().equals(client.node())) {
+            return Duration.ofMillis(60);
+          }
+          if (request.key().contains("inbox")) {
+            polledKeys.add(request.key());
+            return Duration.ofMillis(600);
+          }
+          return Duration.ZERO;
+        };
+    CheckedTable direct = loop.awaitResult(CheckedTable.loadTable(cluster, client));
+    appendRow(direct, "direct");
+    startStreams();
+
+    List<CompletableFuture<Committed>> results = new ArrayList<>();
+    for (int batch = 0; batch < 100; batch++) {
+      results.add(direct.appendRows(createBatchId(), createRows("direct")));
+      loop.advanceTime(Duration.ofMillis(100));
+    }
+    loop.awaitResult(Futures.collectResults(results));
+
+    assertThat(stopStreams()).isLessThan(Duration.ofSeconds(2));
+    assertThat(polledKeys).hasSizeBetween(2, 36);
+  }
+
+  @Test
+  void reportsAConflictWhileADirectWritersRenewalsWaitInTheInbox() {
+    Cluster.Client client = cluster.startClient("direct", false);
+    storage.extraLatency =
+        request ->
+            request.node().equals(client.node())
+                ? Duration.ofMillis(60)
+                : Duration.ofMillis(request.key().contains("inbox") ? 200 : 0);
+    CheckedTable direct = loop.awaitResult(CheckedTable.loadTable(cluster, client));
+    List<AsyncTransaction> transactions =
+        Stream.generate(() -> loop.awaitResult(direct.table.beginTransaction())).limit(80).toList();
+    AsyncTransaction reader = loop.awaitResult(direct.table.beginTransaction());
+    reader.recordRead(RowFilter.matchTag("stream").predicate());
+    startStreams();
+    Consumer<AsyncTransaction> startRenewal =
+        transaction -> {
+          streams.add(direct.table.renewLease(transaction.getFileAllocator().getLeaseId()));
+          loop.advanceTime(Duration.ofMillis(100));
+        };
+    transactions.subList(0, 50).forEach(startRenewal);
+
+    CompletableFuture<Committed> commit = reader.commitWithoutBatchId();
+    transactions.subList(50, 80).forEach(startRenewal);
+
+    assertThat(commit).isDone();
+    assertFailure(commit, CommitConflictException.class);
     assertThat(stopStreams()).isLessThan(Duration.ofSeconds(2));
   }
 

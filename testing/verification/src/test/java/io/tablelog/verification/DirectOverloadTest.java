@@ -57,6 +57,12 @@ class DirectOverloadTest {
   }
 
   @Test
+  void keepsCommittingWhileWritesAreSlow() {
+    overload.delayRequests(Duration.ZERO, Duration.ofSeconds(3));
+    checkThroughputAndRecovery();
+  }
+
+  @Test
   void stopsThePollsOfDisplacedCommitters() {
     overload.delayRequests(Duration.ofMillis(300), Duration.ofSeconds(2));
     cluster.loop.advanceTime(Duration.ofSeconds(30));

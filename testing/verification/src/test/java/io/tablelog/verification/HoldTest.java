@@ -273,6 +273,37 @@ class HoldTest extends ScenarioTest {
   }
 
   @Test
+  void tellsADirectWriterThatTheBusyServerHasDeniedItsHold() {
+    cluster.startServer("server");
+    CheckedTable direct =
+        loop.awaitResult(CheckedTable.loadTable(cluster, cluster.startClient("direct", false)));
+    AsyncTransaction waiter = loop.awaitResult(direct.table.beginTransaction());
+    waiter.recordRead(READ_ROWS.predicate());
+    waiter.requestHold(Duration.ofSeconds(10));
+    waiter.setMinHold(Duration.ofSeconds(2));
+    AsyncTransaction holder = beginReader();
+    holder.setMinHold(Duration.ofSeconds(10));
+    refuseCommit(holder, 1);
+    loop.advanceTime(Duration.ofSeconds(9));
+    // Only the server knows this debt of the budget, which takes 35 s to repay.
+    loop.awaitResult(holder.close());
+    HoldWorkload workload = new HoldWorkload(cluster, Design.IN_MEMORY_HOLD);
+    workload.startAppends("a", 100);
+    // The direct writer now loses every race for the log.
+    cluster.storage.extraLatency =
+        request -> Duration.ofMillis(request.node().name.equals("direct") ? 100 : 0);
+    loop.advanceTime(Duration.ofSeconds(2));
+
+    CompletableFuture<Committed> commit = waiter.commitWithoutBatchId();
+    loop.advanceTime(Duration.ofSeconds(10));
+
+    assertThat(commit).isDone();
+    assertFailure(commit, CommitConflictException.class);
+    assertThat(waiter.isHolding()).isFalse();
+    workload.stopAppends();
+  }
+
+  @Test
   void delaysADeletionButNoAppendForARewriteReservation() {
     appendAndClose("a");
     AsyncTransaction holder = beginReader();
