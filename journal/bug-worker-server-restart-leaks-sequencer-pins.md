@@ -6,8 +6,8 @@
 
 **Cause.** The server refused requests before it stopped its children, whose releases go to that server.
 
-**Fix.** It stops the worker and the sequencer first, which delays the drain by up to 7 s, and sends batches in progress to the next server. A sequencer's transactions have a timeout of at most a minute, which also covers a killed one.
+**Fix.** It stops the worker and the sequencer first, and sends batches in progress to the next server. A sequencer's transactions have a timeout of at most a minute, which also covers a killed one.
 
 **Test.** `ChildProcessTest.servesItsWorkerUntilThatHasExited` and `SequencerTest.pinsVersionsForAtMostAMinuteAfterItIsKilled`.
 
-**Still open.** The script passed after the fix, but left ten pins in its one run at bfda4453, beside eight other scripts on 16 cores. That was not examined, and has no expected-failure test.
+**Second cause.** On busy cores the pins remained all the same, because the server killed its sequencer 2 s after the signal. It now gives each child 20 s, after which the sequencer counts as hung anyway. Only a hung child delays the drain for that long. The test is `ChildProcessTest.letsASlowSequencerFinishItsShutdown`.

@@ -42,6 +42,25 @@ class ChildProcessTest extends ServerFixture {
   }
 
   @Test
+  void letsASlowSequencerFinishItsShutdown(@TempDir Path directory) throws Exception {
+    String script =
+        "trap 'sleep 3; touch \"$0/released\"; exit' TERM; echo '"
+            + ChildSequencer.ADDRESS_PREFIX
+            + "127.0.0.1:1'; while sleep 0.05; do :; done";
+    ChildSequencer sequencer =
+        closeLater(
+            new ChildSequencer(
+                () -> new ProcessBuilder("sh", "-c", script, directory.toString()),
+                "warehouse",
+                SystemScheduler.getInstance()));
+    assertThat(sequencer.connectSequencer().get()).isNotNull();
+
+    sequencer.close();
+
+    assertThat(directory.resolve("released")).exists();
+  }
+
+  @Test
   void servesItsWorkerUntilThatHasExited(@TempDir Path directory) throws Exception {
     String script =
         "cd \"$0\"; echo $$ >started; cat >/dev/null; touch stopping; until [ -e done ]; do sleep 0.05; done";

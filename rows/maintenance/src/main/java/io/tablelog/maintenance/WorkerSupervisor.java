@@ -30,7 +30,7 @@ public final class WorkerSupervisor implements AutoCloseable {
   /** The delay of a restart doubles, up to this factor, while workers fail sooner than that. */
   private static final int MAX_DELAY_FACTOR = 8;
 
-  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(20);
 
   /**
    * The supervisor's timeouts.

@@ -104,7 +104,7 @@ public final class ChildSequencer implements SequencerEndpoint {
     return startCount;
   }
 
-  /** Tells the child to release its leases and exit. */
+  /** Tells the child to release its leases and exit, and kills it only if it seems hung. */
   @Override
   public synchronized void close() {
     executor.shutdownNow();
@@ -112,7 +112,7 @@ public final class ChildSequencer implements SequencerEndpoint {
       process.toHandle().destroy();
       process
           .onExit()
-          .completeOnTimeout(process, CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+          .completeOnTimeout(process, SILENCE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
           .join()
           .destroyForcibly();
     }
