@@ -141,6 +141,7 @@ public final class UnlistedSourceFiles {
                 object.byteCount() > 0 && !CHECKSUM_KEY.matcher(object.key()).matches();
             if ((hasContent || namesUnlistedPartition(location, rootPrefix, listedHashes))
                 && !guardLocations.contains(location)
+                && !MigrationSources.isFenceMetadata(source, location)
                 && !(containsWarehouse && location.startsWith(warehouseLocation))
                 && Arrays.binarySearch(listedHashes, hashPath(location)) < 0) {
               visitor.accept(location);

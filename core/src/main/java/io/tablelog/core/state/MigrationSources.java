@@ -31,7 +31,21 @@ public final class MigrationSources {
 
   private static final Pattern DELTA_COMMIT_NAME = Pattern.compile("\\d{20}\\.json");
 
+  /** The directory under an Iceberg source's root that may hold the table which fences it. */
+  public static final String FENCE_DIRECTORY_NAME = "_tablelog_fence";
+
+  private static final Pattern FENCE_METADATA_KEY =
+      Pattern.compile(FENCE_DIRECTORY_NAME + "/metadata/[^/]+\\.metadata\\.json(\\.gz)?");
+
   private MigrationSources() {}
+
+  /** Returns whether {@code location} is a metadata file of the fence of an Iceberg source. */
+  public static boolean isFenceMetadata(MigrationSource source, String location) {
+    String prefix = source.getRoot() + "/";
+    return source.getFormat() == MigrationSource.Format.ICEBERG
+        && location.startsWith(prefix)
+        && FENCE_METADATA_KEY.matcher(location.substring(prefix.length())).matches();
+  }
 
   /** Returns the objects that keep other programs from using an adopted {@code source}. */
   public static Set<String> listGuardLocations(MigrationSource source) {

@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,29 @@ class SourceErasureTest extends MigrationTestBase {
 
     assertThat(fence).content().contains("ADOPT BY TABLELOG");
     assertThat(listSourceFiles()).contains(file.path()).doesNotContain(fence);
+  }
+
+  @Test
+  void namesNoMetadataOfAFenceUnderTheRoot() throws Exception {
+    TestSource source = createSource("iceberg2");
+    source.appendFile(1);
+    migrateSource(source);
+    MigrationOptions options = source.createOptions();
+    Map<String, String> properties = new HashMap<>(options.catalogProperties);
+    // The catalog's default location is not writable.
+    properties.put("warehouse", "hdfs:///warehouse");
+    Migration.adoptTable(catalog, NAME, options.setCatalogProperties(properties));
+    Path fence = source.root.resolve("_tablelog_fence");
+    Path foreignFile = Files.writeString(fence.resolve("rows.parquet"), "rows");
+
+    List<Path> named = listSourceFiles();
+
+    assertThat(named).filteredOn(path -> path.startsWith(fence)).containsExactly(foreignFile);
+    for (Path path : named) {
+      Files.delete(path);
+    }
+    assertThat(purgeTable().complete()).isTrue();
+    assertThat(fence.resolve("metadata")).isNotEmptyDirectory();
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.tablelog.migration.iceberg;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.io.Closer;
+import io.tablelog.core.state.MigrationSources;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -175,7 +176,9 @@ public record CatalogEntry(
     } catch (ForbiddenException e) {
       String root = findMetadata(catalog, sourceName).orElseThrow(() -> e).location();
       FenceTable.createTable(
-          catalog, getSpareName(), LocationUtil.stripTrailingSlash(root) + "/_tablelog_fence");
+          catalog,
+          getSpareName(),
+          LocationUtil.stripTrailingSlash(root) + "/" + MigrationSources.FENCE_DIRECTORY_NAME);
     }
   }
 
