@@ -213,6 +213,19 @@ public final class Backup implements AutoCloseable {
   }
 
   private BackupResult copyWithPin() {
+    try {
+      advancePin();
+      BackupResult result = copyToHead();
+      releasePins(1);
+      return result;
+    } catch (TableUnavailableException outage) {
+      // The source's cleanup and erasure must not wait for the replica. A pass needs no pin.
+      releasePins(0);
+      throw outage;
+    }
+  }
+
+  private void advancePin() {
     if (pins.isEmpty()
         || (pins.size() == 1
             && pins.getLast().getPinnedVersion() < header.getVersion()
@@ -231,9 +244,6 @@ public final class Backup implements AutoCloseable {
       pins.add(awaitResult(catalog.openTransactionLease(table, catalog.getLeaseTimeout())));
       pinNanos = System.nanoTime();
     }
-    BackupResult result = copyToHead();
-    releasePins(1);
-    return result;
   }
 
   private void releasePins(int keptCount) {

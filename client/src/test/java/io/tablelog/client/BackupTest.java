@@ -743,6 +743,42 @@ class BackupTest extends DirectModeFixture {
   }
 
   @Test
+  void releasesItsPinDuringAnOutageOfTheReplica() {
+    AtomicBoolean isUnavailable = new AtomicBoolean();
+    ObjectStore failing =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                isUnavailable.get() && method.getReturnType() == CompletableFuture.class
+                    ? CompletableFuture.failedFuture(new StorageException("HTTP 503", true))
+                    : method.invoke(targetStore, arguments));
+    appendBatch(table, 0, "a", 1);
+    Catalog source =
+        Catalog.builder()
+            .setObjectStore(catalog.getObjectStore())
+            .setRequestTimeout(Duration.ofSeconds(5))
+            .build();
+    closer.register(source::close);
+
+    try (Backup backup = Backup.openBackup(source, "tags", openCatalog(failing))) {
+      backup.copyChanges();
+      removeFiles(table, "a");
+      isUnavailable.set(true);
+      assertThatThrownBy(backup::copyChanges).isInstanceOf(TableUnavailableException.class);
+
+      assertThat(table.runCleanup(PURGE).oldestRetainedVersion())
+          .isEqualTo(table.getSnapshot().getVersion());
+
+      isUnavailable.set(false);
+      appendBatch(table, 1, "b", 2);
+      backup.copyChanges();
+    }
+    Table promoted = forcePromotion();
+    assertThat(promoted.getSnapshot().getFileCount()).isEqualTo(2);
+    assertThat(promoted.verifyTable().problems()).isEmpty();
+  }
+
+  @Test
   void copiesALargeFileThroughADirectoryThatLaterProcessesDelete() throws Exception {
     byte[] bytes = new byte[5 << 20];
     Table source = catalog.createTable("large", TableDefinition.parseText("x int"));
