@@ -398,6 +398,24 @@ class ErasureCoverageTest extends WarehouseTest {
   }
 
   @Test
+  void purgesPartitionsWhoseValuesTogetherExceedALogRecord() throws Exception {
+    catalog.dropTable("t");
+    table = catalog.createTable("t", TableDefinition.parseText("id int, part string", "part"));
+    List<List<Object>> rows =
+        IntStream.range(0, 1000)
+            .mapToObj(id -> List.<Object>of(id, id / 10 + "x".repeat(30_000)))
+            .toList();
+    engine.appendRows(table, RowSource.ofRows(rows)).commitWithoutBatchId();
+    engine.deleteRows(table, "id % 10 = 0").commitWithoutBatchId();
+
+    assertThat(purgeTable(NO_RETENTION).rewrittenFileCount()).isEqualTo(100);
+
+    assertThat(table.getSnapshot().scanFiles(Predicates.alwaysTrue()))
+        .hasSize(100)
+        .allMatch(file -> file.getPhysicalRowCount() == 9);
+  }
+
+  @Test
   void maintainsAWarehouseWithAReplica() {
     Catalog source = openCatalog(Duration.ZERO);
     source.createTable("copied", DEFINITION);

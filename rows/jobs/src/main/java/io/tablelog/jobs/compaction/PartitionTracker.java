@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.PeekingIterator;
+import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.Change;
 import io.tablelog.client.HistoryEntry;
@@ -19,6 +19,7 @@ import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
+import io.tablelog.jobs.FileGroups;
 import io.tablelog.jobs.compaction.PartitionPlan.Summary;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -46,6 +47,9 @@ import org.jspecify.annotations.Nullable;
 final class PartitionTracker {
   /** Bounds the size of a predicate. */
   static final int MAX_SCANNED_PARTITION_COUNT = 1000;
+
+  /** A predicate may have each partition value twice, and must fit in a log record. */
+  private static final int MAX_SCANNED_BYTE_COUNT = 512 << 10;
 
   /** Small partitions are examined together, so that their footers are read concurrently. */
   private static final int BATCH_FILE_COUNT = 1024;
@@ -107,6 +111,14 @@ final class PartitionTracker {
     }
     stalePartitions.clear();
     version = snapshot.getVersion();
+  }
+
+  /** Returns how many partitions of the size of {@code partition} one predicate may name. */
+  static int computeMaxBatchCount(Partition partition) {
+    return Ints.constrainToRange(
+        MAX_SCANNED_BYTE_COUNT / (partition.toSortKeyPrefix().length + 1),
+        1,
+        MAX_SCANNED_PARTITION_COUNT);
   }
 
   /** Makes the next update scan {@code partition}. */
@@ -186,7 +198,10 @@ final class PartitionTracker {
               .keySet());
     }
     for (List<Partition> partitions :
-        Iterables.partition(new TreeSet<>(stalePartitions), MAX_SCANNED_PARTITION_COUNT)) {
+        FileGroups.splitByWeight(
+            List.copyOf(new TreeSet<>(stalePartitions)),
+            partition -> MAX_SCANNED_BYTE_COUNT / computeMaxBatchCount(partition),
+            MAX_SCANNED_BYTE_COUNT)) {
       var unused = planPartitions(snapshot, planner, partitions);
     }
   }

@@ -67,7 +67,13 @@ enum WorkKind {
             : Comparator.comparing(Summary::purgeDeadline);
     return FileGroups.splitByWeight(
             summaries.entrySet().stream().sorted(Map.Entry.comparingByValue(order)).toList(),
-            entry -> Math.max(getCost.applyAsLong(entry.getValue()), maxCost / maxPartitionCount),
+            entry ->
+                Math.max(
+                    getCost.applyAsLong(entry.getValue()),
+                    maxCost
+                        / Math.min(
+                            maxPartitionCount,
+                            PartitionTracker.computeMaxBatchCount(entry.getKey()))),
             maxCost)
         .stream()
         .map(entries -> entries.stream().map(Map.Entry::getKey).toList())
