@@ -21,8 +21,7 @@ unknown fields of a record without applying them, and that it checks the format 
 
 A lease that is opened without a server knows only its token's fingerprint. After a rotation no server can map that to a principal, and a Flink job lost the right to commit its own files.
 A client in fallback now records the principal that a server last told it. That helps neither leases that already exist nor clients with no servers. Keeping retired fingerprints in the token file would
-make the right behaviour an option. So a durable lease with an unknown fingerprint and no principal is open to the table's writers, who can already delete any row.
-Version 1 does not record the kind, so there the rule covers every lease without a pin.
+make the right behaviour an option. So a durable lease with an unknown fingerprint was open to the table's writers, until servers [stored the principals](bug-security-unattributed-commits.md).
 
 ## What went wrong
 

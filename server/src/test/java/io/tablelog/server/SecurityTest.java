@@ -318,15 +318,25 @@ class SecurityTest extends ServerFixture {
             .loadTable(TABLE);
     long leaseId = direct.openLease(Duration.ofHours(1)).getId();
     Table other = openAs("other").loadTable(TABLE);
-    other.renewLease(leaseId);
+    Table holder = openAs("stream").loadTable(TABLE);
+    for (Table table : List.of(other, holder)) {
+      assertThatThrownBy(() -> table.renewLease(leaseId))
+          .isInstanceOf(PermissionDeniedException.class)
+          .hasMessageContaining("token is unknown");
+    }
+    openAs("admin").loadTable(TABLE).renewLease(leaseId);
 
     Path peerTokens =
         Files.writeString(
-            directory.resolve("peer.json"), "[" + formatGrant("new", TABLE, "write") + "]");
+            directory.resolve("peer.json"),
+            "[{\"principal\": \"stream\", \"token_sha256\": \"%s\", \"rights\": {}}]"
+                .formatted(LeaseHolders.hashToken("new-secret")));
     new StoredPrincipals(store, new TokenFile(peerTokens)).mergePrincipals().join();
 
+    holder.renewLease(leaseId);
     assertThatThrownBy(() -> other.renewLease(leaseId))
-        .isInstanceOf(PermissionDeniedException.class);
+        .isInstanceOf(PermissionDeniedException.class)
+        .hasMessageContaining("another principal");
   }
 
   @Test

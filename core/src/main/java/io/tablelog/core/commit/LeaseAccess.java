@@ -33,8 +33,6 @@ final class LeaseAccess {
     checkLease(restriction, record.getCloseLease().getLeaseId(), state);
     checkLease(restriction, change.getTransactionLeaseId(), state);
     change.getUploadsList().forEach(upload -> checkLease(restriction, upload.getLeaseId(), state));
-    checkClosure(request, record.getCloseLease().getLeaseId(), state);
-    checkClosure(request, change.getTransactionLeaseId(), state);
   }
 
   /** Like {@link #checkAccess}, for the lease of {@code member} and its own principal. */
@@ -49,32 +47,24 @@ final class LeaseAccess {
     }
   }
 
-  /** Closing a lease makes garbage of its files, so the caller must be known to be its holder. */
-  private static void checkClosure(CommitRequest request, long leaseId, StateTransition state) {
-    Lease lease = state.findLease(leaseId);
-    if (lease != null && findPrincipal(lease, request.getLeaseRestriction()) == null) {
-      throw new ServiceException(
-          ServiceException.Code.PERMISSION_DENIED,
-          "leaseId=%d belongs to \"%s\", whose token is unknown; releasing it needs the admin right"
-              .formatted(leaseId, lease.getOwner()));
-    }
-  }
-
   private static void checkLease(
       LeaseRestriction restriction, long leaseId, StateTransition state) {
     Lease lease = state.findLease(leaseId);
-    if (lease != null && !isAccessible(lease, restriction)) {
+    if (lease == null) {
+      return;
+    }
+    String principal = findPrincipal(lease, restriction);
+    if (!restriction.getPrincipal().equals(principal)) {
       throw new ServiceException(
           ServiceException.Code.PERMISSION_DENIED,
-          "leaseId=%d belongs to \"%s\"; using another principal's lease needs the admin right"
-              .formatted(leaseId, lease.getOwner()));
+          "leaseId=%d belongs to \"%s\"%s"
+              .formatted(
+                  leaseId,
+                  lease.getOwner(),
+                  principal == null
+                      ? ", whose token is unknown; using it needs the admin right, or that token in the servers' token file under its principal, where it needs no rights"
+                      : "; using another principal's lease needs the admin right"));
     }
-  }
-
-  private static boolean isAccessible(Lease lease, LeaseRestriction restriction) {
-    // The files of a durable lease must still be committed after its token is replaced.
-    String principal = findPrincipal(lease, restriction);
-    return principal == null ? mayBeDurable(lease) : principal.equals(restriction.getPrincipal());
   }
 
   /** A lease that was opened in direct mode names only a token, which may be unknown. */
@@ -91,11 +81,5 @@ final class LeaseAccess {
           ServiceException.Code.STORAGE_UNAVAILABLE, String.valueOf(cause.getMessage()), cause);
     }
     return principal;
-  }
-
-  private static boolean mayBeDurable(Lease lease) {
-    return lease.hasHolder()
-        ? lease.getHolder().getKind() == LeaseHolder.Kind.DURABLE
-        : !lease.hasPinnedVersion();
   }
 }
