@@ -21,6 +21,7 @@ import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.ServiceException.Code;
 import io.tablelog.core.service.TableRequest;
 import io.tablelog.core.service.TableService;
+import io.tablelog.protocol.BatchResponse;
 import io.tablelog.protocol.SequencingGrpc;
 import io.tablelog.protocol.TablesGrpc;
 import io.tablelog.protocol.Wire;
@@ -39,6 +40,9 @@ final class UnaryCall<Q, R extends Message> extends ServerCall.Listener<Q> {
   private static final int MAX_FILE_BYTE_COUNT = 512 << 10;
 
   private static final long BYTES_PER_CHANGED_FILE = 256;
+
+  private static final String OVERLOAD_MESSAGE =
+      "The server has no memory left for this client and table";
 
   /** A decoded request: what it is charged as, and how it runs. */
   record Work<R>(
@@ -168,7 +172,7 @@ final class UnaryCall<Q, R extends Message> extends ServerCall.Listener<Q> {
   }
 
   private void refuseForOverload() {
-    refuseCall(Code.OVERLOADED, "The server has no memory left for this client and table");
+    refuseCall(Code.OVERLOADED, OVERLOAD_MESSAGE);
   }
 
   private void refuseCall(Code code, String message) {
@@ -180,7 +184,10 @@ final class UnaryCall<Q, R extends Message> extends ServerCall.Listener<Q> {
 
   private void sendResponse(R response) {
     if (!permit.tryRespond(response.getSerializedSize())) {
-      refuseForOverload();
+      // The sender of a batch takes an overload to mean that no sequencer has a copy.
+      refuseCall(
+          response instanceof BatchResponse ? Code.SERVER_UNAVAILABLE : Code.OVERLOADED,
+          OVERLOAD_MESSAGE);
     } else if (!answered.getAndSet(true)) {
       call.sendHeaders(describeWindow());
       call.sendMessage(response);
