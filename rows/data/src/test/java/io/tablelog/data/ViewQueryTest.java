@@ -73,4 +73,25 @@ class ViewQueryTest extends WarehouseTest {
                     "SELECT (SELECT orders.origin FROM sales.orders WHERE sales.orders.id = 1) FROM archive.orders"))
         .hasMessageContaining("use aliases");
   }
+
+  @Test
+  void prefersALambdaParameterToATableOfANamespace() {
+    catalog.createNamespace("sales");
+    appendRows(
+        catalog.createTable("sales.orders", TableDefinition.parseText("id bigint")), createRow(1L));
+
+    for (String expression :
+        List.of(
+            "list_transform([{id: 7}], lambda orders: orders.id + id)",
+            "list_transform([{id: 7}], lambda Orders, i: orders.id + sales.orders.id)",
+            "list_transform([{orders: {id: 7}}], lambda sales: sales.orders.id + orders.id)",
+            "[orders.id + sales.orders.id FOR orders IN [{id: 7}]]",
+            "list_transform([7], lambda x: x + sales.orders.id)")) {
+      assertThat(
+              queryRows(
+                  "SELECT (%s)[1] FROM sales.orders WHERE orders.id = 1".formatted(expression)))
+          .as(expression)
+          .containsExactly(List.of(8L));
+    }
+  }
 }

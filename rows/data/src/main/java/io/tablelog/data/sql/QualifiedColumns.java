@@ -6,7 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Resolves columns such as {@code sales.orders.id}. DuckDB knows no namespaces, only aliases. */
@@ -18,11 +21,9 @@ final class QualifiedColumns {
    * {@code tree}, and makes the columns use that. Returns whether {@code tree} has changed.
    */
   static boolean replaceQualifiers(JsonNode tree, List<ObjectNode> references) {
-    List<ArrayNode> columns =
-        tree.findValues("column_names").stream()
-            .filter(JsonNode::isArray)
-            .map(ArrayNode.class::cast)
-            .toList();
+    List<ArrayNode> columns = new ArrayList<>();
+    List<ArrayNode> parameterFields = new ArrayList<>();
+    collectColumns(tree, Set.of(), columns, parameterFields);
     boolean isEdited = false;
     for (ObjectNode reference : references) {
       JsonNode path = reference.at("/qualified_name/path");
@@ -32,7 +33,8 @@ final class QualifiedColumns {
       String namespace = path.path(0).asText();
       String name = path.path(1).asText();
       List<ArrayNode> qualified = selectColumns(columns, namespace, name);
-      if (qualified.isEmpty()) {
+      // DuckDB would take a field of a lambda parameter for a column of a table with that alias.
+      if (qualified.isEmpty() && selectColumns(parameterFields, name).isEmpty()) {
         continue;
       }
       List<ObjectNode> sameTable =
@@ -58,6 +60,32 @@ final class QualifiedColumns {
       isEdited = true;
     }
     return isEdited;
+  }
+
+  /** Separates the references that begin with a lambda parameter from the other columns. */
+  private static void collectColumns(
+      JsonNode node,
+      Set<String> parameters,
+      List<ArrayNode> columns,
+      List<ArrayNode> parameterFields) {
+    if (node.path("column_names") instanceof ArrayNode names) {
+      boolean isParameter = parameters.contains(Ascii.toLowerCase(names.path(0).asText()));
+      (isParameter ? parameterFields : columns).add(names);
+    }
+    Set<String> inner = new HashSet<>(parameters);
+    if (node.path("class").asText().equals("LAMBDA")) {
+      // The JSON operator -> has this class too, and its left side may be a qualified column.
+      node.path("lhs").findValues("column_names").stream()
+          .filter(names -> names.size() == 1)
+          .forEach(names -> inner.add(Ascii.toLowerCase(names.get(0).asText())));
+    }
+    node.forEach(
+        child ->
+            collectColumns(
+                child,
+                child.equals(node.path("expr")) ? inner : parameters,
+                columns,
+                parameterFields));
   }
 
   private static List<ArrayNode> selectColumns(List<ArrayNode> columns, String... qualifiers) {
