@@ -46,6 +46,36 @@ class PurgeCommandTest {
   }
 
   @Test
+  void refusesAVersionThatAnotherTableHadUnderTheName() {
+    String version = "--version=" + runner.runJson("purge", "t").get("version");
+    runner.runText("create", "next", "--schema=email string, region string");
+    for (int index = 0; index < 3; index++) {
+      runner.runText("append", "next", append[2], "--no-batch-id");
+    }
+    runner.runText("rename", "t", "former");
+    runner.runText("rename", "next", "t");
+
+    assertThat(runner.runFailure(2, "purge", "t", version)).contains("another table", "next/");
+    assertThat(runner.runJson("purge", "former", version).get("complete").asBoolean()).isFalse();
+    assertThat(runner.runJson("purge", "next/", version).get("complete").asBoolean()).isTrue();
+    assertThat(runner.runJson("purge", "t").get("complete").asBoolean()).isTrue();
+  }
+
+  @Test
+  void namesTheDirectoryIfTheNameCannotConfirmAPurge() {
+    for (int index = 0; index < 3; index++) {
+      runner.runText("append", "t", append[2], "--no-batch-id");
+    }
+    runner.runText("rename", "t", "former");
+    runner.runText("create", "t", "--schema=email string, region string");
+    runner.runText(append);
+    runner.runText("delete", "t", "--where=email = 'FIRST'", "--no-batch-id");
+
+    assertThat(runner.runText("purge", "t"))
+        .containsPattern("again on default\\.t\\.\\d+/ with --version");
+  }
+
+  @Test
   void deletesAStandaloneExportOnlyOnRequest() throws Exception {
     Path manifest =
         Files.createDirectories(warehouse.resolve("t/iceberg/metadata")).resolve("0.avro");

@@ -316,11 +316,21 @@ public final class AsyncCatalog {
                           session.sendCommit(
                               session.labelRequest(createRequest.apply(table), batch, operation)),
                           TableDroppedException.class,
-                          dropped -> {
-                            // The name had no table directly after that drop.
-                            throw createNotFoundException(name);
-                          });
+                          refusal -> explainRefusal(name, table, refusal));
                     }));
+  }
+
+  /** A fence refuses like a drop, but its table still exists. */
+  private CompletableFuture<Committed> explainRefusal(
+      String name, DirectoryHead table, TableDroppedException refusal) {
+    return readHead(createService(scheduler), table.directory())
+        .thenApply(
+            head -> {
+              // After a drop, the name had no table.
+              throw head.getExists() && head.getIncarnation() == table.head().getIncarnation()
+                  ? refusal
+                  : createNotFoundException(name);
+            });
   }
 
   /** Cleans the table of {@code engine}, and commits the decisions through this catalog. */

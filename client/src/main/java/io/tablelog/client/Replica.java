@@ -21,6 +21,7 @@ import io.tablelog.core.service.TableService;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.PrefixedObjectStore;
+import io.tablelog.storage.StorageException;
 import io.tablelog.storage.StoredObject;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -215,7 +216,17 @@ record Replica(ObjectStore warehouse, String directory) {
     if (awaitResult(LogHint.readHint(store)) == GUARD_HINT) {
       awaitResult(LogHint.writeHint(store, headSequence));
     }
-    awaitResult(store.deleteObjects(List.of(FIRST_OBJECT_KEY)));
+    if (first.isPresent()) {
+      // No role of the manual may delete this key, and erasure does not redact the copy.
+      awaitResult(
+          Futures.recoverFailure(
+              store.deleteObjects(List.of(FIRST_OBJECT_KEY)),
+              StorageException.class,
+              failure ->
+                  !failure.isRetryable()
+                      ? store.putObject(FIRST_OBJECT_KEY, new byte[0])
+                      : CompletableFuture.failedFuture(failure)));
+    }
   }
 
   /** Runs {@code operation} with an engine whose log ends at the sequence that is published. */

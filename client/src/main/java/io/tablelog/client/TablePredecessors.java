@@ -1,6 +1,5 @@
 package io.tablelog.client;
 
-import io.tablelog.core.catalog.NameSuccession;
 import io.tablelog.core.log.LogCache;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.TimeSearch;
@@ -41,32 +40,18 @@ public final class TablePredecessors {
 
   /**
    * Returns why a reader that knows only the name of {@code table} cannot continue after {@code
-   * afterVersion}, if a table in another directory may have had that name and that version.
+   * afterVersion}, if another table may have had that name and that version.
    */
   public static Optional<String> findStartRefusal(Table table, long afterVersion) {
-    long lastVersion = afterVersion <= 0 ? 0 : findPredecessorVersion(table);
-    if (afterVersion <= 0 || afterVersion > lastVersion) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        "Version %d may belong to another table, which had the name %s %s"
-            .formatted(
-                afterVersion,
-                table.getName(),
-                lastVersion == NameSuccession.UNKNOWN_VERSION
-                    ? "up to a version that is unknown until `tablelog upgrade-warehouse` has run"
-                    : "up to version " + lastVersion));
+    return NamedVersions.findRefusal(
+        table.getCatalog(), table.getName(), table.getDirectory(), afterVersion);
   }
 
   /** Returns whether a table in another directory has had the name of {@code table}. */
   public static boolean hasNamePredecessor(Table table) {
-    return findPredecessorVersion(table) > 0;
-  }
-
-  private static long findPredecessorVersion(Table table) {
-    CatalogClient client = table.getCatalog().getAsync().createClient();
-    return NameSuccession.findPredecessorVersion(
-        Blocking.awaitResult(client.readStateIfAllowed()), table.getDirectory(), table.getName());
+    return NamedVersions.findPredecessorVersion(
+            table.getCatalog(), table.getName(), table.getDirectory())
+        > 0;
   }
 
   private static <T> T readLog(Table table, Function<LogReader, CompletableFuture<T>> read) {

@@ -5,10 +5,12 @@ import static io.tablelog.cli.framework.Quantities.formatCount;
 import io.tablelog.cli.framework.CommandFailedException;
 import io.tablelog.cli.table.DialectOption;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.NamedVersions;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.service.TableNames;
 import io.tablelog.data.DataEngine;
 import io.tablelog.data.sql.SqlDialect;
 import io.tablelog.maintenance.MaintenanceWorker;
@@ -93,26 +95,49 @@ public final class PurgeCommand extends EngineCommand {
         retention.map(CleanupOptions.DEFAULT::withRetention).orElse(CleanupOptions.DEFAULT);
     PurgeResult result;
     try (MaintenanceWorker worker = new MaintenanceWorker(catalog, createWorkerSettings())) {
-      result =
-          version == null
-              ? worker.purgeTable(tableName, filter, options)
-              : worker.resumePurge(tableName, version, filter, options);
+      result = runPurge(worker, filter, options);
       // This follows a first purge, so that a refused option deletes nothing.
       if (deletesStandaloneExport
           && result.delays().stream()
               .anyMatch(delay -> delay.cause() == ErasureDelay.Cause.STANDALONE_EXPORT)) {
         worker.deleteStandaloneExports(tableName);
-        getConsole().printMessage(describeResult(result) + " Deleted the standalone export.");
-        result = worker.resumePurge(tableName, result.version(), filter, options);
+        getConsole()
+            .printMessage(describeResult(catalog, result) + " Deleted the standalone export.");
+        result =
+            findAmbiguousDirectory(catalog, result).isEmpty()
+                ? worker.resumePurge(tableName, result.version(), filter, options)
+                : runPurge(worker, filter, options);
       }
     }
     result.delays().forEach(delay -> getConsole().printMessage("warning: " + delay.message()));
-    printResult(result, describeResult(result));
+    printResult(result, describeResult(catalog, result));
     if (isBlocked(result)) {
       throw new CommandFailedException(
-          "The purge of table %s is incomplete; run it again with --version %d once nothing delays it"
-              .formatted(tableName, result.version()));
+          "The purge of table %s is incomplete; run it again %s once nothing delays it"
+              .formatted(tableName, describeArguments(catalog, result)));
     }
+  }
+
+  private PurgeResult runPurge(MaintenanceWorker worker, Predicate filter, CleanupOptions options)
+      throws InterruptedException {
+    return version == null
+        ? worker.purgeTable(tableName, filter, options)
+        : worker.resumePurge(tableName, version, filter, options);
+  }
+
+  /** Returns the table's directory if its name does not identify the version of {@code result}. */
+  private Optional<String> findAmbiguousDirectory(Catalog catalog, PurgeResult result) {
+    String directory = catalog.resolveDirectory(tableName);
+    return NamedVersions.findRefusal(catalog, tableName, directory, result.version())
+        .map(refusal -> directory);
+  }
+
+  private String describeArguments(Catalog catalog, PurgeResult result) {
+    return findAmbiguousDirectory(catalog, result)
+            .map(directory -> "on %s ".formatted(TableNames.referToDirectory(directory)))
+            .orElse("")
+        + "with --version "
+        + result.version();
   }
 
   /**
@@ -131,7 +156,7 @@ public final class PurgeCommand extends EngineCommand {
                             && delay.cause() != ErasureDelay.Cause.DELETE_MARKERS));
   }
 
-  private static String describeResult(PurgeResult result) {
+  private String describeResult(Catalog catalog, PurgeResult result) {
     List<String> sentences = new ArrayList<>();
     sentences.add(
         "Rewrote %s and deleted %s."
@@ -148,8 +173,10 @@ public final class PurgeCommand extends EngineCommand {
     }
     if (result.retainedUntil() != null) {
       sentences.add(
-          "Retained versions may hold deleted rows until %s. After that, run the purge again with --version %d."
-              .formatted(result.retainedUntil().truncatedTo(ChronoUnit.SECONDS), result.version()));
+          "Retained versions may hold deleted rows until %s. After that, run the purge again %s."
+              .formatted(
+                  result.retainedUntil().truncatedTo(ChronoUnit.SECONDS),
+                  describeArguments(catalog, result)));
     }
     return String.join(" ", sentences);
   }

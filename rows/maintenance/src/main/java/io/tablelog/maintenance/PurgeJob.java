@@ -10,6 +10,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.CommitOutcomeUnknownException;
 import io.tablelog.client.LeaseClosedException;
+import io.tablelog.client.NamedVersions;
 import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableDroppedException;
@@ -98,6 +99,15 @@ final class PurgeJob {
     this.name = name;
     this.directory = catalog.resolveDirectory(name);
     this.reference = TableNames.referToDirectory(directory);
+    if (requestedVersion.isPresent()) {
+      Optional<String> refusal =
+          NamedVersions.findRefusal(catalog, name, directory, requestedVersion.getAsLong());
+      checkArgument(
+          refusal.isEmpty(),
+          "%s. Purge that table under its current name. If the version belongs to this one, pass %s instead of the name, which covers only that directory",
+          refusal.orElse(""),
+          reference);
+    }
     this.options = options.withFullSweep(true).withErasesNow(true);
     this.fileStores = fileStores;
     this.copier = copier;
