@@ -6,6 +6,6 @@
 
 **Cause:** The listing trusts settled entries, and such a drop writes only inside the directory of its table.
 
-**Fix:** A lookup that finds the drop now refreshes the entry, at the cost of a catalog read for each lookup of a dropped table. Tables in numbered directories cannot be dropped without the catalog any more. A complete fix needs a request for each table, which took 150 s for 10,000. Refusing the drop would not stop earlier releases, and would stop the manual's direct writer.
+**Fix:** A lookup that finds the drop now refreshes the entry, at the cost of a catalog read for each lookup of a dropped table. Tables in numbered directories cannot be dropped without the catalog any more. A complete fix needs a request for each table, which took 150 s for 10,000: such a drop changes only keys below `T/`, so neither `catalog.log/` nor the listing of directories differs afterwards, and the role may write nothing else. Refusing the drop would not stop earlier releases, and would stop the manual's direct writer.
 
 **Test:** `WarehouseCatalogTest.omitsATableThatWasDroppedWithoutTheCatalogOnceItHasBeenRead`, and `omitsATableThatWasDroppedWithoutTheCatalog`, which is expected to fail.

@@ -44,6 +44,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Names through a server, its Iceberg catalog and its access rules. */
@@ -429,20 +430,110 @@ final class WarehouseCatalogTest extends ServerFixture {
     assertThat(catalog.listNamespaces()).contains("sales");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "orders, 0, create",
+    "orders, 1, create",
+    "orders, 0, rename",
+    "sales.orders, 0, create",
+    "sales.orders, 0, rename",
+    "sales.orders, 0, view"
+  })
+  void createsNoSecondTableUnderANameThatTheCatalogHasLost(
+      String name, int keptObjectCount, String operation) {
+    Catalog writer = openDirectClient(store);
+    writer.createNamespace("sales");
+    writer.createTable("staging", DEFINITION);
+    writer.createTable("other", DEFINITION);
+    long sequence = readCatalogSequence();
+    writer.renameTable("staging", name);
+    truncateCatalog(sequence + keptObjectCount);
+    Catalog catalog = openDirectClient(store);
+    catalog.createNamespace("later");
+
+    assertThatThrownBy(
+            () -> {
+              switch (operation) {
+                case "create" -> catalog.createTable(name, DEFINITION);
+                case "rename" -> catalog.renameTable("other", name);
+                default -> catalog.createView(new View(name, "duckdb", "SELECT 1", Map.of()));
+              }
+            })
+        .isInstanceOf(TableExistsException.class);
+    assertThat(catalog.resolveDirectory(name)).isEqualTo("staging");
+    assertThat(catalog.listTables()).containsExactlyInAnyOrder(name, "other");
+  }
+
   @Test
-  void createsNoSecondTableUnderANameThatTheCatalogHasLost() throws Exception {
+  void createsNoSecondTableAfterTheCatalogHasLostACreation() {
+    Catalog writer = openDirectClient(store);
+    writer.createNamespace("sales");
+    long sequence = readCatalogSequence();
+    writer.createTable("sales.orders", DEFINITION);
+    String expectedDirectory = writer.resolveDirectory("sales.orders");
+    truncateCatalog(sequence);
+    Catalog catalog = openDirectClient(store);
+    catalog.createNamespace("later");
+
+    assertThatThrownBy(() -> catalog.createTable("sales.orders", DEFINITION))
+        .isInstanceOf(TableExistsException.class);
+    assertThat(catalog.resolveDirectory("sales.orders")).isEqualTo(expectedDirectory);
+  }
+
+  @Test
+  void createsNoSecondTableUnderANameWhoseHintIsLostToo() throws Exception {
     Catalog writer = openDirectClient(store);
     writer.createTable("staging", DEFINITION);
     long sequence = readCatalogSequence();
     writer.renameTable("staging", "orders");
     truncateCatalog(sequence);
+    store.deleteObjects(listKeys("catalog.log/names/")).join();
     Catalog catalog = openDirectClient(store);
 
     Throwable refusal = catchThrowable(() -> catalog.createTable("orders", DEFINITION));
 
     KnownBugs.expectFailure(
         "catalog-lost-newest-objects-duplicate-name",
+        "the refusal of a second table",
         () -> assertThat(refusal).as("the refusal of a second table named orders").isNotNull());
+  }
+
+  @Test
+  void reusesANameWhoseFormerHolderIsUnreadable() {
+    Catalog writer = openDirectClient(store);
+    writer.createTable("staging", DEFINITION);
+    writer.renameTable("staging", "orders");
+    writer.renameTable("orders", "archive");
+    Catalog catalog =
+        openDirectClient(injectFailure((method, key) -> key.startsWith("staging/"), denial));
+
+    catalog.createTable("orders", DEFINITION);
+
+    assertThat(writer.listTables()).containsExactly("archive", "orders");
+  }
+
+  @Test
+  void reportsADeniedChangeOfTheCatalogAsADenial() {
+    Catalog writer = openDirectClient(store);
+    writer.createNamespace("sales");
+    writer.createView(new View("v", "duckdb", "SELECT 1", Map.of()));
+    openClientWithoutCatalog().createTable("unrecorded", DEFINITION);
+    Catalog catalog =
+        openDirectClient(
+            injectFailure(
+                (method, key) -> method.equals("createIfAbsent") && key.startsWith("catalog.log/"),
+                denial));
+
+    for (ThrowingCallable change :
+        List.<ThrowingCallable>of(
+            () -> catalog.createNamespace("other"),
+            () -> catalog.dropNamespace("sales"),
+            () -> catalog.dropView("v"),
+            () -> catalog.createTable("sales.orders", DEFINITION),
+            catalog::upgradeWarehouse,
+            openClientWithoutCatalog()::upgradeWarehouse)) {
+      assertThatThrownBy(change).isInstanceOf(PermissionDeniedException.class);
+    }
   }
 
   @ParameterizedTest

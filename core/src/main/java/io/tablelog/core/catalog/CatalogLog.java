@@ -130,6 +130,10 @@ public final class CatalogLog {
     return new ViewBodies(store);
   }
 
+  NameHints getNameHints() {
+    return new NameHints(store);
+  }
+
   ObjectStore getWarehouse() {
     return warehouse;
   }

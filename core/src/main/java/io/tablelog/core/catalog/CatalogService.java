@@ -80,7 +80,10 @@ public final class CatalogService implements TableService {
         && (isForCatalog || changesName(commit))) {
       return (CompletableFuture<R>)
           Futures.callOperation(
-                  () -> isForCatalog ? changeCatalog(commit) : changeTable(commit, context))
+                  () ->
+                      isForCatalog
+                          ? translateDenial(changeCatalog(commit))
+                          : changeTable(commit, context))
               .exceptionally(CatalogService::translateFailure);
     }
     if (request.message() instanceof CommitRequest commit
@@ -226,11 +229,10 @@ public final class CatalogService implements TableService {
                                 : completedFuture(response)));
   }
 
-  /** The request has not reached the table's log, so a denial of {@code prepared} is conclusive. */
-  private static CompletableFuture<CatalogState> translateDenial(
-      CompletableFuture<CatalogState> prepared) {
+  /** A denial of {@code steps} is conclusive, because none follows the write that decides. */
+  private static <T> CompletableFuture<T> translateDenial(CompletableFuture<T> steps) {
     return Futures.recoverFailure(
-        prepared,
+        steps,
         StorageException.class,
         failure ->
             CompletableFuture.failedFuture(

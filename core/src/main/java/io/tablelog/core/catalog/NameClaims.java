@@ -11,6 +11,7 @@ import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.core.service.TableService;
 import java.util.ArrayList;
@@ -28,6 +29,9 @@ record NameClaims(CatalogLog log, TableService engines) {
   private static final class OutdatedStateException extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
+
+  /** The directory that claims a name, and whether its log holds that name already. */
+  record Owner(String directory, boolean holdsName) {}
 
   CompletableFuture<DirectoryHead> readHead(String directory) {
     return engines
@@ -61,7 +65,7 @@ record NameClaims(CatalogLog log, TableService engines) {
         request,
         state,
         name,
-        Optional.of(head.directory()),
+        Optional.of(new Owner(head.directory(), head.holdsName(name))),
         current -> {
           DirectoryEntry entry = createEntry(state, current, head);
           return NameSuccession.listChanges(
@@ -80,24 +84,73 @@ record NameClaims(CatalogLog log, TableService engines) {
       CatalogRequest request,
       CatalogState state,
       String name,
-      Optional<String> owner,
+      Optional<Owner> owner,
       Function<CatalogState, List<CatalogRecord>> decideRecords) {
     Optional<String> claimant = state.findClaimant(name);
-    if (claimant.isPresent() && !claimant.equals(owner)) {
+    if (claimant.isPresent() && !claimant.equals(owner.map(Owner::directory))) {
       return revokeClaim(state, claimant.get(), name);
     }
-    return request.updateState(
-        current -> {
-          requireCurrent(current.findClaimant(name).equals(claimant));
-          String namespace = TableNames.getNamespace(name);
-          if (!current.hasNamespace(namespace)) {
-            throw new CatalogRequest.MissingNamespaceException(namespace);
-          }
-          if (current.findView(name).isPresent()) {
-            throw CatalogRefusal.refuseUsedName("View", name);
-          }
-          return decideRecords.apply(current);
-        });
+    // No other table has a name that the owner's log holds.
+    CompletableFuture<Void> checked =
+        owner.filter(Owner::holdsName).isPresent()
+            ? completedFuture(null)
+            : restoreLostClaim(state, name);
+    return checked
+        .thenCompose(
+            unused ->
+                request.updateState(
+                    current -> {
+                      requireCurrent(current.findClaimant(name).equals(claimant));
+                      String namespace = TableNames.getNamespace(name);
+                      if (!current.hasNamespace(namespace)) {
+                        throw new CatalogRequest.MissingNamespaceException(namespace);
+                      }
+                      if (current.findView(name).isPresent()) {
+                        throw CatalogRefusal.refuseUsedName("View", name);
+                      }
+                      return decideRecords.apply(current);
+                    }))
+        .thenCompose(next -> storeHint(name, owner).thenApply(unused -> next));
+  }
+
+  private CompletableFuture<?> storeHint(String name, Optional<Owner> owner) {
+    // The directory NAME is found without the catalog until it gives up NAME.
+    return owner.isEmpty() || owner.get().equals(new Owner(name, /* holdsName= */ true))
+        ? completedFuture(null)
+        : CatalogLog.ignoreDenial(
+            log.getNameHints()
+                .storeDirectory(name, owner.get().directory())
+                .thenApply(unused -> CatalogState.EMPTY));
+  }
+
+  /**
+   * If the hinted table has {@code name} although {@code state} lacks its claim, records the claim
+   * and restarts the attempt.
+   */
+  private CompletableFuture<Void> restoreLostClaim(CatalogState state, String name) {
+    return log.getNameHints()
+        .findDirectory(name)
+        .thenCompose(
+            hint ->
+                hint.isEmpty()
+                    ? completedFuture(Optional.<DirectoryHead>empty())
+                    : readHead(hint.get()).thenApply(Optional::of))
+        .exceptionally(
+            wrapped -> {
+              // A former holder that is damaged, or that the role may not read, blocks no name.
+              ServiceException failure =
+                  ServiceException.translateFailure(Futures.unwrapFailure(wrapped));
+              if (failure.getCode() != ServiceException.Code.INTERNAL) {
+                throw failure;
+              }
+              return Optional.empty();
+            })
+        .thenCompose(
+            hinted ->
+                hinted.filter(head -> head.hasTable(name)).isEmpty()
+                    ? completedFuture(null)
+                    : recordHead(state, hinted.get())
+                        .thenAccept(unused -> requireCurrent(/* isCurrent= */ false)));
   }
 
   /**

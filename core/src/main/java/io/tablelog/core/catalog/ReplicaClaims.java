@@ -82,7 +82,7 @@ public final class ReplicaClaims {
                         new CatalogRequest(claims, /* requestId= */ 0, directory),
                         state,
                         name,
-                        Optional.of(directory),
+                        Optional.of(new NameClaims.Owner(directory, directory.equals(name))),
                         current -> {
                           DirectoryEntry entry = createEntry(state, current, directory, name);
                           return NameClaims.listChange(
