@@ -8,6 +8,9 @@ For Tablelog's current writers, a fence was built and undone. `Table.getObjectSt
 - The upload still landed in the simulation, after cleanup had deleted the empty object. That store follows MinIO, whose release of 2025-01-20 answered a PUT with `If-Match` on an absent key with 200, and stored it. Amazon S3 was not tried.
 - Each upload took three requests and a read of the head, so appends depended on reads. Six more tests of the verification module failed. In one overload seed, 582 of 7,230 appends committed.
 
+A resumed writer cannot close the gap either, so that was not built. The value is stored from the PUT on, the writer may die before any further request, and the manual's writer roles have no right to delete.
+Emptying the key instead would destroy a live file if a program offers a committed file again after its lease has closed.
+
 `ErasureTest.storesNoDeletedValueThatAWriterUploadsAfterTheDeadline`, an expected failure, delivers such a request after the
 deadline and after its writer has died.
 

@@ -1,6 +1,6 @@
 # A failover opened a lease twice
 
-Still open for a copy that is delayed past the committer's cached log objects, if the client's clock is ahead by more than the gap to those objects, or after four such delays of one request.
+Still open for a copy that is delayed past the committer's cached log objects, if the client's clock is ahead by more than the gap to those objects, or after five such delays of one request.
 The extra lease then lasts until it expires.
 
 - **Found by** model-made directed tests of 9b1592aa.
