@@ -28,8 +28,11 @@ interface Brokers extends AutoCloseable {
   Set<TopicPartition> findEmptyRanges(
       Map<TopicPartition, Long> firstOffsets, Map<TopicPartition, Long> endOffsets);
 
-  /** Returns the {@code min.compaction.lag.ms} of {@code topic} if it is compacted. */
-  Optional<Duration> findMinCompactionLag(String topic);
+  /** A topic's {@code min.compaction.lag.ms} and {@code delete.retention.ms}. */
+  record CompactionPolicy(Duration minLag, Duration deleteRetention) {}
+
+  /** Returns nothing unless {@code topic} is compacted. */
+  Optional<CompactionPolicy> findCompactionPolicy(String topic);
 
   /** Returns the committed offsets of the connector's consumer group. */
   Map<TopicPartition, Long> readGroupOffsets();

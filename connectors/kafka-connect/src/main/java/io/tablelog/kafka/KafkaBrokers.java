@@ -114,7 +114,7 @@ final class KafkaBrokers implements Brokers {
   }
 
   @Override
-  public Optional<Duration> findMinCompactionLag(String topic) {
+  public Optional<CompactionPolicy> findCompactionPolicy(String topic) {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     try {
       Config config =
@@ -124,14 +124,15 @@ final class KafkaBrokers implements Brokers {
               .get(TopicConfig.CLEANUP_POLICY_CONFIG)
               .value()
               .contains(TopicConfig.CLEANUP_POLICY_COMPACT)
-          ? Optional.ofNullable(config.get(TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG))
-              .map(lag -> Duration.ofMillis(Long.parseLong(lag.value())))
-              .or(() -> Optional.of(Duration.ZERO))
+          ? Optional.of(
+              new CompactionPolicy(
+                  readDuration(config, TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG),
+                  readDuration(config, TopicConfig.DELETE_RETENTION_MS_CONFIG)))
           : Optional.empty();
     } catch (CompletionException failure) {
       if (failure.getCause() instanceof TopicAuthorizationException) {
         throw new ConnectException(
-            "An event depends on earlier ones, and the offsets of topic %s have a gap. Allow the client of tablelog.admin.* DescribeConfigs on that topic, which shows whether it is compacted"
+            "The offsets of topic %s have a gap, in which compaction may have removed a needed record. Allow the client of tablelog.admin.* DescribeConfigs on that topic, which shows whether it is compacted"
                 .formatted(topic),
             failure);
       }
@@ -174,6 +175,10 @@ final class KafkaBrokers implements Brokers {
         consumer.close();
       }
     }
+  }
+
+  private static Duration readDuration(Config config, String name) {
+    return Duration.ofMillis(Long.parseLong(config.get(name).value()));
   }
 
   private Map<TopicPartition, ListOffsetsResultInfo> listOffsets(

@@ -6,13 +6,15 @@ import java.util.regex.Pattern;
 
 /**
  * The source id of a batch that has an offset: {@code
- * TOPIC_ID:FIRST-END[;epoch=N][;source=POSITION][;gap=OFFSET]}.
+ * TOPIC_ID:FIRST-END[;epoch=N][;source=POSITION][;gap=OFFSET][;time=MS]}.
  *
  * @param endOffset the next offset to read
  * @param leaderEpoch an epoch that ends at or after {@code endOffset}, unless Kafka truncates it
  * @param sourcePosition the one reached by the events before {@code endOffset}
  * @param gapEndOffset the partition's end when the sink last passed a gap in the offsets, or 0.
  *     Compaction may have removed the predecessor of any record below it.
+ * @param readTimeMs no later than the writing of any unread delete of a row that the sink has
+ *     stored, or than the sink's start; 0 if unknown
  */
 record OffsetRange(
     String topicId,
@@ -20,14 +22,15 @@ record OffsetRange(
     long endOffset,
     Optional<Integer> leaderEpoch,
     SourcePosition sourcePosition,
-    long gapEndOffset) {
+    long gapEndOffset,
+    long readTimeMs) {
   private static final Pattern SOURCE_ID =
       Pattern.compile(
-          "(?<topic>.+):(?<first>\\d+)-(?<end>\\d+)(;epoch=(?<epoch>\\d+))?(;source=(?<source>\\d+(/\\d+){3}))?(;gap=(?<gap>\\d+))?");
+          "(?<topic>.+):(?<first>\\d+)-(?<end>\\d+)(;epoch=(?<epoch>\\d+))?(;source=(?<source>\\d+(/\\d+){3}))?(;gap=(?<gap>\\d+))?(;time=(?<time>\\d+))?");
 
   /** Returns the range of a batch that only declares where reading begins. */
   static OffsetRange startAtOffset(String topicId, long offset) {
-    return new OffsetRange(topicId, offset, offset, Optional.empty(), SourcePosition.NONE, 0);
+    return new OffsetRange(topicId, offset, offset, Optional.empty(), SourcePosition.NONE, 0, 0);
   }
 
   static Optional<OffsetRange> parseSourceId(String sourceId) {
@@ -44,7 +47,8 @@ record OffsetRange(
             Optional.ofNullable(matcher.group("source"))
                 .map(SourcePosition::parseText)
                 .orElse(SourcePosition.NONE),
-            Optional.ofNullable(matcher.group("gap")).map(Long::parseLong).orElse(0L)));
+            Optional.ofNullable(matcher.group("gap")).map(Long::parseLong).orElse(0L),
+            Optional.ofNullable(matcher.group("time")).map(Long::parseLong).orElse(0L)));
   }
 
   boolean isEmpty() {
@@ -57,6 +61,7 @@ record OffsetRange(
         + (sourcePosition.equals(SourcePosition.NONE)
             ? ""
             : ";source=" + sourcePosition.formatText())
-        + (gapEndOffset > endOffset ? ";gap=" + gapEndOffset : "");
+        + (gapEndOffset > endOffset ? ";gap=" + gapEndOffset : "")
+        + (readTimeMs > 0 ? ";time=" + readTimeMs : "");
   }
 }

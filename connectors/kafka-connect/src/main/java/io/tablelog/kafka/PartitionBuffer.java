@@ -1,5 +1,6 @@
 package io.tablelog.kafka;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.PreviousBatch;
@@ -49,6 +50,9 @@ final class PartitionBuffer {
   /** The first gap in the offsets of {@link #records}, up to the partition's end at that time. */
   private Range<Long> gapOffsets = Range.closedOpen(0L, 0L);
 
+  /** As in {@link OffsetRange}, and also advanced while the partition is idle. */
+  private long readTimeMs;
+
   private boolean hasRecentRecord;
   private long minimumNextOffset;
   private long byteCount;
@@ -71,6 +75,7 @@ final class PartitionBuffer {
     void recordCommit() {
       buffer.lastBatch = PreviousBatch.of(getId());
       buffer.storedRange = range;
+      buffer.advanceReadTime(range.readTimeMs());
       buffer.minimumNextOffset = Math.max(buffer.minimumNextOffset, range.endOffset());
       List<SinkRecord> committed = buffer.records.subList(0, recordCount);
       for (SinkRecord record : committed) {
@@ -108,6 +113,8 @@ final class PartitionBuffer {
     emptyRowByteCount = (long) Long.BYTES * table.getDefinition().getSchema().getFields().size();
     lastBatch = stored.lastBatch();
     storedRange = range;
+    advanceReadTime(
+        range == null || range.readTimeMs() == 0 ? System.currentTimeMillis() : range.readTimeMs());
     OptionalLong nextOffset = range == null ? firstOffset : OptionalLong.of(range.endOffset());
     minimumNextOffset = nextOffset.orElse(0);
     isSeekPending = nextOffset.isPresent();
@@ -203,6 +210,21 @@ final class PartitionBuffer {
     return offset < getStoredRange().gapEndOffset() || gapOffsets.contains(offset);
   }
 
+  /** Notes that the table has every record that was written before {@code timeMs}. */
+  void advanceReadTime(long timeMs) {
+    readTimeMs = Math.max(readTimeMs, timeMs);
+  }
+
+  /** Returns {@link OffsetRange#readTimeMs} for the records below {@code endOffset}. */
+  long computeReadTimeMs(long endOffset) {
+    return Lists.reverse(records).stream()
+        .filter(record -> record.originalKafkaOffset() < endOffset)
+        .findFirst()
+        .flatMap(OriginalRecords::findTimestampMs)
+        .map(timestampMs -> Math.max(readTimeMs, Math.min(timestampMs, System.currentTimeMillis())))
+        .orElse(readTimeMs);
+  }
+
   boolean isIdle() {
     return storedRange != null && idleOffset.isPresent();
   }
@@ -240,7 +262,8 @@ final class PartitionBuffer {
             end.offset(),
             end.leaderEpoch(),
             stored.sourcePosition(),
-            stored.gapEndOffset()),
+            stored.gapEndOffset(),
+            readTimeMs),
         0);
   }
 
@@ -256,7 +279,8 @@ final class PartitionBuffer {
             last.originalKafkaOffset() + 1,
             OriginalRecords.findLeaderEpoch(last),
             sourcePosition,
-            Math.max(stored.gapEndOffset(), gapOffsets.upperEndpoint())),
+            Math.max(stored.gapEndOffset(), gapOffsets.upperEndpoint()),
+            computeReadTimeMs(last.originalKafkaOffset() + 1)),
         recordCount);
   }
 

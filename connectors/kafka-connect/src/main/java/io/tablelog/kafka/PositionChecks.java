@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,9 +39,14 @@ record PositionChecks(Brokers brokers, Map<TopicPartition, PartitionBuffer> buff
     checkRetained(findFirstGaps());
   }
 
-  /** Lets the buffers tell which of their records may follow one that compaction has removed. */
-  void recordGaps() {
+  /**
+   * Lets the buffers tell which of their records may follow one that compaction has removed, and
+   * fails if that may be a tombstone.
+   */
+  void checkGaps(TopicCompaction compaction) {
     Map<TopicPartition, Long> gaps = findFirstGaps();
+    gaps.forEach(
+        (partition, gap) -> compaction.checkTombstones(partition, getBuffer(partition), gap));
     if (!gaps.isEmpty()) {
       Map<TopicPartition, OffsetAndMetadata> ends = brokers.readEndOffsets(gaps.keySet());
       gaps.forEach(
@@ -61,7 +67,8 @@ record PositionChecks(Brokers brokers, Map<TopicPartition, PartitionBuffer> buff
    * Checks the positions of idle partitions, and returns batches that move them past transaction
    * markers and dropped records. Kafka's later deletion of those would look like a loss.
    */
-  List<PartitionBuffer.Batch> checkIdlePartitions() {
+  List<PartitionBuffer.Batch> checkIdlePartitions(boolean appliesTombstones) {
+    long startTimeMs = System.currentTimeMillis();
     Map<TopicPartition, Long> idleOffsets =
         Maps.toMap(buffers.keySet(), partition -> getBuffer(partition).takeIdleOffset());
     checkTopicIds();
@@ -79,11 +86,23 @@ record PositionChecks(Brokers brokers, Map<TopicPartition, PartitionBuffer> buff
     checkEpochs(buffers);
     checkRetained(
         Maps.toMap(ends.keySet(), partition -> getBuffer(partition).getStoredRange().endOffset()));
-    return ends.entrySet().stream()
-        .filter(
-            end -> !unreadOffsets.containsKey(end.getKey()) || emptyRanges.contains(end.getKey()))
-        .map(end -> getBuffer(end.getKey()).createSkipBatch(end.getValue()))
-        .toList();
+    TopicCompaction compaction = new TopicCompaction(brokers);
+    List<PartitionBuffer.Batch> batches = new ArrayList<>();
+    buffers.forEach(
+        (partition, buffer) -> {
+          if (unreadOffsets.containsKey(partition) && !emptyRanges.contains(partition)) {
+            return;
+          }
+          OffsetAndMetadata end = ends.get(partition);
+          if (end != null && appliesTombstones) {
+            compaction.checkTombstones(partition, buffer, buffer.getStoredRange().endOffset());
+          }
+          buffer.advanceReadTime(startTimeMs);
+          if (end != null) {
+            batches.add(buffer.createSkipBatch(end));
+          }
+        });
+    return batches;
   }
 
   private void checkEpochs(Map<TopicPartition, PartitionBuffer> selected) {

@@ -238,18 +238,22 @@ public final class TablelogSinkTask extends SinkTask {
 
   private static boolean commitRecords(TableCommitter committer, PositionChecks checks) {
     checks.checkRecords();
-    if (committer.settings().getMode() != SinkSettings.Mode.APPEND) {
-      checks.recordGaps();
+    TopicCompaction compaction = new TopicCompaction(checks.brokers());
+    if (appliesTombstones(committer)) {
+      checks.checkGaps(compaction);
     }
-    return committer.commitBuffers(
-        List.copyOf(checks.buffers().values()), new TopicCompaction(checks.brokers()));
+    return committer.commitBuffers(List.copyOf(checks.buffers().values()), compaction);
+  }
+
+  private static boolean appliesTombstones(TableCommitter committer) {
+    return committer.settings().getMode() != SinkSettings.Mode.APPEND;
   }
 
   private static boolean commitIdleOffsets(TableCommitter committer, PositionChecks checks) {
     Table table = committer.table();
     // A further batch would hide from the next task that a restore undid the last one.
     return committer.commitOffsets(
-        checks.checkIdlePartitions().stream()
+        checks.checkIdlePartitions(appliesTombstones(committer)).stream()
             .filter(
                 batch ->
                     table.findLastBatch(batch.buffer().getWriterId()).stream()

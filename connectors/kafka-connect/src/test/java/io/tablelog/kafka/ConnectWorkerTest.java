@@ -99,7 +99,7 @@ class ConnectWorkerTest extends SinkFixture {
     try (Brokers kafka = new KafkaBrokers(new SinkSettings(properties))) {
       assertThat(kafka.findTruncatedPartitions(createPosition(6, epoch))).contains(partition);
       assertThat(kafka.findTruncatedPartitions(createPosition(5, epoch))).isEmpty();
-      assertThat(kafka.findMinCompactionLag(partition.topic())).isEmpty();
+      assertThat(kafka.findCompactionPolicy(partition.topic())).isEmpty();
       connect
           .kafka()
           .createTopic(
@@ -109,7 +109,8 @@ class ConnectWorkerTest extends SinkFixture {
               Map.of("cleanup.policy", "delete,compact", "min.compaction.lag.ms", "60000"));
       // The producer waits until the broker knows the topic.
       connect.kafka().produce("compacted", "key", "{}");
-      assertThat(kafka.findMinCompactionLag("compacted")).contains(Duration.ofMinutes(1));
+      assertThat(kafka.findCompactionPolicy("compacted"))
+          .contains(new Brokers.CompactionPolicy(Duration.ofMinutes(1), Duration.ofDays(1)));
     }
     connect.kafka().produce(partition.topic(), "{\"id\": 3}");
     connect.kafka().produce(partition.topic(), "{\"id\": 4}");

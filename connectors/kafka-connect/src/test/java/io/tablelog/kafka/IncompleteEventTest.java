@@ -320,6 +320,54 @@ class IncompleteEventTest extends SinkFixture {
     assertThat(lookUpRows(1)).containsExactly(Map.of("id", 1L, "name", "large", "scores", SCORES));
   }
 
+  /** Without a later record, the task finds the gap while the partition is idle. */
+  @ParameterizedTest
+  @CsvSource({"debezium, true", "upsert, true", "upsert, false"})
+  void refusesAGapThatIsOlderThanTheRetentionOfTombstones(String mode, boolean hasLaterRecord) {
+    enableCompaction();
+    createTable(mode, COLUMNS);
+    produceChange("c", createRow(1, "deleted", null));
+    startWorker().drainRecords();
+    if (hasLaterRecord) {
+      produceRecord(PARTITION, Map.of("id", 1), null);
+      produceChange("c", createRow(2, "later", null));
+      log.get(PARTITION).remove(1);
+    } else {
+      brokers.isTransactional = true;
+    }
+    brokers.deleteRetention = Duration.ZERO;
+    Runnable runTask =
+        () -> {
+          SimulatedWorker worker = startWorker();
+          worker.drainRecords();
+          worker.passIdleInterval();
+        };
+
+    assertThatThrownBy(runTask::run).hasMessageContaining("delete.retention.ms");
+    assertThat(lookUpRows(2)).isEmpty();
+    brokers.deleteRetention = Duration.ofDays(1);
+    runTask.run();
+
+    assertThat(lookUpRows(2)).hasSize(hasLaterRecord ? 1 : 0);
+  }
+
+  @Test
+  void passesARecentGapWithoutTheRightToReadTheTopicsConfiguration() {
+    brokers.deniesDescribeConfigs = true;
+    createTable("debezium", COLUMNS);
+    produceChange("c", createRow(1, "first", null));
+    produceChange("c", createRow(2, "second", null));
+    SimulatedWorker worker = startWorker();
+
+    worker.drainRecords();
+    worker.passIdleInterval();
+
+    assertThat(lookUpRows(2)).hasSize(1);
+    produceChange("c", createRow(3, "third", null));
+    produceChange("u", createRow(3, PLACEHOLDER, null));
+    assertThatThrownBy(startWorker()::drainRecords).hasMessageContaining("DescribeConfigs");
+  }
+
   @Test
   void refusesADeleteWhoseKeyIsOutsideTheReplicaIdentity() {
     createTable("debezium", COLUMNS);

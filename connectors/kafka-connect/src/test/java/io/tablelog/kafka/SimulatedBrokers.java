@@ -10,6 +10,8 @@ import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
 
 /** Partitions in memory, where by default a transaction marker follows each record. */
@@ -26,6 +28,9 @@ final class SimulatedBrokers implements Brokers {
 
   /** Present if the topics are compacted. */
   Optional<Duration> minCompactionLag = Optional.empty();
+
+  Duration deleteRetention = Duration.ofDays(1);
+  boolean deniesDescribeConfigs;
 
   /** Whether a transaction marker follows each record. */
   boolean isTransactional = true;
@@ -88,8 +93,11 @@ final class SimulatedBrokers implements Brokers {
   }
 
   @Override
-  public Optional<Duration> findMinCompactionLag(String topic) {
-    return minCompactionLag;
+  public Optional<CompactionPolicy> findCompactionPolicy(String topic) {
+    if (deniesDescribeConfigs) {
+      throw new ConnectException("DescribeConfigs", new TopicAuthorizationException(topic));
+    }
+    return minCompactionLag.map(minLag -> new CompactionPolicy(minLag, deleteRetention));
   }
 
   @Override
