@@ -81,6 +81,31 @@ class UpsertCommandTest {
   }
 
   @Test
+  void looksUpAValueAsItsCsvFileHasIt() throws IOException {
+    List<String> values = List.of("\"a,b\"", "\"\"\"a,b\"\"\"", "\"\"", "5\"");
+    runner.runText("create", "t", "--schema=id int, s string");
+    StringBuilder rows = new StringBuilder("id,s\n");
+    values.forEach(value -> rows.append(values.indexOf(value) + "," + value + "\n"));
+    runner.runText("append", "t", writeFile("rows.csv", rows.toString()), "--no-batch-id");
+
+    for (int id = 0; id < values.size(); id++) {
+      assertThat(runner.runJson("lookup", "t", "--key=s=" + values.get(id)).findValuesAsText("id"))
+          .containsExactly(String.valueOf(id));
+    }
+    assertThat(runner.runJson("lookup", "t", "--key=s=a,b").findValuesAsText("id"))
+        .containsExactly("0");
+    assertThat(runner.runFailure(2, "lookup", "t", "--key=s=\"a\"b")).contains("quote");
+  }
+
+  @Test
+  void refusesToCreateATableIfAViewHasItsName() {
+    runner.runText("create-view", "v", "SELECT 1");
+
+    assertThat(runner.runFailure(3, "create", "v", "--schema=id int", "--if-not-exists"))
+        .contains("View v exists already");
+  }
+
+  @Test
   void keepsOrderOfLargeParquetFile() throws SQLException {
     String file =
         writeParquet("SELECT (range % 1000)::INT AS id, range::VARCHAR AS tag FROM range(400000)");

@@ -66,8 +66,21 @@ public final class LookupCommand extends CatalogCommand {
       Field field = schema.getField(QuotedNames.unquoteName(pair.getKey()));
       checkArgument(!key.containsKey(field.name()), "--key names column '%s' twice", field.name());
       checkArgument(!field.type().isNested(), "--key names the nested column '%s'", field.name());
-      key.put(field.name(), TextParser.DEFAULT.parseText(field.type(), pair.getValue()));
+      key.put(
+          field.name(), TextParser.DEFAULT.parseText(field.type(), unquoteValue(pair.getValue())));
     }
     return key;
+  }
+
+  /** As in a CSV field, a quote is an ordinary character unless the text begins with one. */
+  private static String unquoteValue(String text) {
+    if (!text.startsWith("\"")) {
+      return text;
+    }
+    checkArgument(
+        text.matches("\"(?:[^\"]|\"\")*+\""),
+        "The value %s of --key begins with a quote, so it must end with one, and double each quote inside",
+        text);
+    return text.substring(1, text.length() - 1).replace("\"\"", "\"");
   }
 }

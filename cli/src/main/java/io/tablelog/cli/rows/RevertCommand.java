@@ -37,7 +37,9 @@ public final class RevertCommand extends EngineCommand {
         runWithProgress(
             () -> engine.revertVersion(catalog.loadTable(tableName), version, includesAllBatches));
     if (result.undone()) {
-      getConsole().printMessage("warning: a restore undid this revert, which cannot be repeated");
+      getConsole()
+          .printMessage(
+              "warning: a restore or another revert undid this revert, which cannot be repeated");
     }
     String batches =
         result.revertedBatches().stream().map(RevertCommand::describeBatch).collect(joining(", "));

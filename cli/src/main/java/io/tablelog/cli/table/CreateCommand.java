@@ -74,7 +74,7 @@ public final class CreateCommand extends CatalogCommand {
     try {
       printTable(catalog.createTable(tableName, definition), true);
     } catch (TableExistsException e) {
-      if (!ifNotExists) {
+      if (!ifNotExists || catalog.findView(tableName).isPresent()) {
         throw e;
       }
       printTable(catalog.loadTable(tableName), false);

@@ -59,6 +59,21 @@ final class RevertTest extends WarehouseTest {
   }
 
   @Test
+  void reportsARevertThatWasRevertedAsUndone() {
+    appendRows(table, createRow(4, 0));
+    engine.revertVersion(table, 3);
+    assertThat(engine.revertVersion(table, 3).undone()).isFalse();
+
+    engine.revertVersion(table, 4);
+    assertThat(engine.revertVersion(table, 3).undone()).isTrue();
+    assertThat(readTable()).contains("4|0");
+
+    engine.revertVersion(table, 5);
+    assertThat(engine.revertVersion(table, 3).undone()).isFalse();
+    assertThat(readTable()).doesNotContain("4|0");
+  }
+
+  @Test
   void keepsTheRevertedBatchADuplicate() {
     BatchId batch = BatchId.of("loader", 7);
     engine.appendRows(table, createSource(createRow(4, 0))).commitBatch(batch);

@@ -51,6 +51,7 @@ public final class RevertJob extends TableJob {
   /** The batch number is the reverted version, so no version is reverted twice. */
   static final String WRITER_ID = "tablelog.revert";
 
+  private static final String OPERATION = "revert";
   private static final int MAX_ROUND_COUNT = 20;
 
   private final FileStores stores;
@@ -65,7 +66,7 @@ public final class RevertJob extends TableJob {
       WriterOptions options,
       Change reverted,
       boolean includesAllBatches) {
-    super(table, "revert");
+    super(table, OPERATION);
     this.stores = stores;
     this.options = options.withLineage(true);
     this.reverted = reverted;
@@ -103,8 +104,16 @@ public final class RevertJob extends TableJob {
     return new RevertResult(
         result.version(),
         result.duplicate(),
-        result.undone(),
+        result.undone() || (result.duplicate() && isReverted(table, result.version())),
         RevertRules.listBatches(reverted.entry()));
+  }
+
+  /** Returns whether {@code version} has a revert that has not been undone itself. */
+  private static boolean isReverted(Table table, long version) {
+    return table
+        .findDuplicate(BatchId.of(WRITER_ID, version), OPERATION)
+        .filter(revert -> !revert.undone() && !isReverted(table, revert.version()))
+        .isPresent();
   }
 
   @Override

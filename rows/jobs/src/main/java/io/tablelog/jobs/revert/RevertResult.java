@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param version the commit that has undone the reverted one
  * @param duplicate whether an earlier call had made that commit
- * @param undone whether a restore has since undone that commit
+ * @param undone whether a restore or a revert has since undone that commit
  * @param revertedBatches the batches of the reverted commit, whose reruns remain duplicates
  */
 public record RevertResult(
