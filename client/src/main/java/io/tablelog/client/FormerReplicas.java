@@ -4,8 +4,11 @@ import static io.tablelog.client.Blocking.awaitResult;
 
 import io.tablelog.core.catalog.CatalogLog;
 import io.tablelog.core.format.ReplicaState;
+import io.tablelog.core.runtime.Futures;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +32,7 @@ record FormerReplicas(Catalog source, String name, List<Replica> replicas) {
                           .getRenameCount()
                       == 0
               ? Map.of()
-              : Replica.findByName(target, name);
+              : Replica.findByName(target, name, FormerReplicas::fetchIntactState);
     } catch (TablelogException failure) {
       if (!CatalogLog.isDenial(failure)) {
         throw failure;
@@ -48,6 +51,16 @@ record FormerReplicas(Catalog source, String name, List<Replica> replicas) {
             .filter(entry -> entry.getValue().getSourceWarehouse().equals(sourceWarehouse))
             .map(Map.Entry::getKey)
             .toList());
+  }
+
+  private static CompletableFuture<Optional<ReplicaState>> fetchIntactState(Replica replica) {
+    return Futures.recoverFailure(
+        replica.fetchState(),
+        IllegalStateException.class,
+        damage -> {
+          LOG.warn("Cannot tell which table a replica belongs to: {}", damage.getMessage());
+          return CompletableFuture.completedFuture(Optional.empty());
+        });
   }
 
   /** A failure is logged, because it must not stop the backup of the table that has the name. */

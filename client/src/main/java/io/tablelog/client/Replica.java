@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
@@ -63,13 +64,16 @@ record Replica(ObjectStore warehouse, String directory) {
   /**
    * Returns the replicas in {@code catalog} whose last copy had {@code name}, also promoted ones.
    */
-  static Map<Replica, ReplicaState> findByName(Catalog catalog, String name) {
+  static Map<Replica, ReplicaState> findByName(
+      Catalog catalog,
+      String name,
+      Function<Replica, CompletableFuture<Optional<ReplicaState>>> fetchState) {
     List<Replica> candidates =
         awaitResult(catalog.getAsync().listTableDirectories()).stream()
             .map(directory -> new Replica(catalog.getObjectStore(), directory))
             .toList();
     List<Optional<ReplicaState>> states =
-        awaitResult(Futures.mapConcurrently(candidates, SEARCH_CONCURRENCY, Replica::fetchState));
+        awaitResult(Futures.mapConcurrently(candidates, SEARCH_CONCURRENCY, fetchState));
     Map<Replica, ReplicaState> matches = new LinkedHashMap<>();
     for (int index = 0; index < candidates.size(); index++) {
       Replica candidate = candidates.get(index);

@@ -72,7 +72,7 @@ public final class ReplicaPromotion {
             ? Stream.of(new Replica(catalog.getObjectStore(), reference.get()))
                 .filter(replica -> replica.findState().isPresent())
                 .toList()
-            : selectHolders(Replica.findByName(catalog, name));
+            : selectHolders(Replica.findByName(catalog, name, Replica::fetchState));
     if (matches.isEmpty()) {
       throw new TableNotFoundException(
           "%s has no replica of table %s"

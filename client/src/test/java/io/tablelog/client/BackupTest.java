@@ -735,9 +735,11 @@ class BackupTest extends DirectModeFixture {
     catalog.renameTable("successor", "tags");
     var unused = catalog.cleanupTable("tags/", PURGE);
     assertThat(findValue("secret")).isNotEmpty();
+    targetStore.putObject("damaged/backup_state", new byte[] {-1}).join();
 
     copyTable();
 
+    targetStore.deleteObjects(List.of("damaged/backup_state")).join();
     assertThat(findValue("secret")).isEmpty();
     assertThat(forcePromotion().getSnapshot().getFileCount()).isEqualTo(3);
   }

@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogHint;
+import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Listings;
+import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.testing.ObjectText;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +63,32 @@ class LostCommitTest extends DirectModeFixture {
       assertThat(findValue(tableStore)).isEmpty();
       assertThat(remaining.getSnapshot().getFileCount()).isEqualTo(2);
       assertThat(remaining.verifyTable().problems()).isEmpty();
+    }
+  }
+
+  @Test
+  void erasesTheExportGenerationAfterTheCurrentOne() {
+    AtomicReference<Duration> age = new AtomicReference<>(Duration.ZERO);
+    ObjectStore warehouse = new MemoryObjectStore(() -> Instant.now().minus(age.get()));
+    try (Catalog opened = Catalog.builder().setObjectStore(warehouse).build()) {
+      Table exported = opened.createTable("exported", table.getDefinition());
+      age.set(Duration.ofMinutes(1));
+      for (int generation = 2; generation <= 4; generation++) {
+        String key = "export/v2/%d/0123456789abcdef.avro".formatted(generation);
+        exported.getObjectStore().putObject(key, VALUE.getBytes(UTF_8)).join();
+      }
+      age.set(Duration.ZERO);
+      CommitRequest.Builder withdrawal = CommitRequest.newBuilder().setTable("exported");
+      withdrawal.getRecordBuilder().getPublishExportBuilder().setIcebergFormat(2).setGeneration(1);
+      assertThat(opened.getEngines().submitCommit(withdrawal.build()).join().hasAccepted())
+          .isTrue();
+      commitFile(exported, "later");
+
+      var unused =
+          exported.runCleanup(
+              CleanupOptions.DEFAULT.withFullSweep(true).withRetention(Duration.ZERO));
+
+      assertThat(findValue(exported.getObjectStore())).isEmpty();
     }
   }
 

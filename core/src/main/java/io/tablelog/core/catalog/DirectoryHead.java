@@ -16,14 +16,15 @@ public record DirectoryHead(String directory, ReadResponse head) {
     return 2 * incarnation + (exists ? 0 : 1) + renameCount;
   }
 
-  /** Returns whether a table of {@code entry} may have had {@code name} at some time. */
-  public static boolean mayHaveHadName(DirectoryEntry entry, String name) {
-    return entry.getName().equals(name)
-        || TableNames.resolveNaming(entry.getDirectory(), TableNaming.getDefaultInstance())
-            .getName()
-            .equals(name)
-        || entry.getFormerNamesList().contains(name)
-        || entry.getFormerNamesCount() >= MAX_FORMER_NAME_COUNT;
+  /**
+   * Returns whether the directory of {@code entry} may have had a drop, a later create and a
+   * rename. Its former names do not tell, because they lose each name that is used again.
+   */
+  public static boolean mayHaveRenamedSuccessor(DirectoryEntry entry) {
+    return entry.getEpoch()
+            >= computeEpoch(/* incarnation= */ 3, /* exists= */ true, /* renameCount= */ 1)
+        && (entry.getVersionBounds().getEpoch() != entry.getEpoch()
+            || entry.getVersionBounds().getFormerNameVersion() > 0);
   }
 
   public TableNaming getNaming() {

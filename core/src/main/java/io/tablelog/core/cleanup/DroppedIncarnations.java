@@ -10,8 +10,10 @@ import io.tablelog.core.log.LogSearch;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.TableNames;
+import io.tablelog.core.state.ExportKeys;
 import io.tablelog.core.state.StateTransition;
 import io.tablelog.core.state.TableState;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -48,34 +50,57 @@ record DroppedIncarnations(TableEngine engine) {
 
   /**
    * Yields the version of the last drop up to {@code header} that dropped a table named {@code
-   * name} and has not been erased, or 0. An expired drop counts for every name.
+   * name} whose values may remain, or 0.
    */
   CompletableFuture<Long> findUnerasedDrop(TableState head, TableHeader header, String name) {
     long dropVersion = getDropVersion(header);
-    if (dropVersion <= 0) {
+    if (dropVersion <= 0 || (header.getNaming().getRenameCount() == 0 && !hasName(header, name))) {
       return completedFuture(0L);
     }
-    return findLastHeader(header)
+    return mayHaveRemains(head, dropVersion)
         .thenComposeAsync(
-            last -> {
-              if (last.isEmpty()) {
-                long erasedSequence =
-                    ErasureQueries.getErasedSequence(head.getHeader().getErasure());
-                return LogSearch.findVersion(engine.getLog(), head.getSequence(), dropVersion)
-                    .thenApply(sequence -> sequence > erasedSequence ? dropVersion : 0);
-              }
-              String droppedName =
-                  TableNames.resolveNaming(engine.getName(), last.get().getNaming()).getName();
-              return (header.hasDefinition()
-                      ? isUndrop(header.getIncarnation(), head.getSequence())
-                      : completedFuture(false))
-                  .thenCompose(
-                      isUndrop ->
-                          !isUndrop && droppedName.equals(name)
-                              ? completedFuture(dropVersion)
-                              : findUnerasedDrop(head, last.get(), name));
-            },
+            hasRemains -> hasRemains ? matchDrop(head, header, name) : completedFuture(0L),
             engine.getParts().getScheduler());
+  }
+
+  private CompletableFuture<Long> matchDrop(TableState head, TableHeader header, String name) {
+    long dropVersion = getDropVersion(header);
+    CompletableFuture<Boolean> wasUndone =
+        header.hasDefinition()
+            ? isUndrop(header.getIncarnation(), head.getSequence())
+            : completedFuture(false);
+    return findLastHeader(header)
+        .thenCompose(
+            last -> last.isPresent() ? completedFuture(last.get()) : replayLastHeader(dropVersion))
+        .thenCompose(
+            last ->
+                wasUndone.thenCompose(
+                    isUndrop ->
+                        !isUndrop && hasName(last, name)
+                            ? completedFuture(dropVersion)
+                            : findUnerasedDrop(head, last, name)));
+  }
+
+  /** Erasure never reaches a standalone export or a migration's source. */
+  private CompletableFuture<Boolean> mayHaveRemains(TableState head, long dropVersion) {
+    TableHeader header = head.getHeader();
+    return LogSearch.findVersion(engine.getLog(), head.getSequence(), dropVersion)
+        .thenCompose(engine.getLog()::readFile)
+        .thenCombine(
+            engine.getStore().listObjects(ExportKeys.STANDALONE_PREFIX, ""),
+            (drop, exports) -> {
+              Instant latestTime =
+                  Instant.ofEpochMilli(drop.body().getTimestampMs()).plus(StoreClock.MAX_SKEW);
+              return drop.getSequence() > ErasureQueries.getErasedSequence(header.getErasure())
+                  || header.getSourcesList().stream()
+                      .anyMatch(source -> source.getIncarnation() < dropVersion)
+                  || exports.objects().stream()
+                      .anyMatch(object -> object.lastModified().isBefore(latestTime));
+            });
+  }
+
+  private boolean hasName(TableHeader header, String name) {
+    return TableNames.resolveNaming(engine.getName(), header.getNaming()).getName().equals(name);
   }
 
   /** A drop is followed only by a create. */

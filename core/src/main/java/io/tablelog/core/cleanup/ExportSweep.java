@@ -218,7 +218,7 @@ record ExportSweep(CleanupContext context, CleanupSnapshot snapshot) {
         .thenCompose(newest -> newest.hasRoot() ? withdrawExport(newest) : completedFuture(false));
   }
 
-  private CompletableFuture<Boolean> withdrawExport(ExportReference current) {
+  CompletableFuture<Boolean> withdrawExport(ExportReference current) {
     return context.commitRecord(
         LogRecord.newBuilder().setPublishExport(Exports.createWithdrawal(current)));
   }

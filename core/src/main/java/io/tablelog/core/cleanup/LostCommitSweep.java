@@ -2,16 +2,21 @@ package io.tablelog.core.cleanup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import io.tablelog.core.checkpoint.Baselines;
 import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.ExportReference;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.log.LogPacks;
+import io.tablelog.core.runtime.Listings;
 import io.tablelog.core.state.ExportKeys;
 import io.tablelog.core.state.Exports;
 import io.tablelog.core.state.LeaseIds;
 import io.tablelog.storage.ObjectInfo;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -76,11 +81,42 @@ record LostCommitSweep(CleanupContext context, Instant cutoff) {
    */
   private CompletableFuture<Void> sweepExports(int icebergFormat) {
     return deleteMatches(
-        ExportKeys.getFormatPrefix(icebergFormat),
-        (head, object) ->
-            !ExportSweep.hasBeenExported(head)
-                || ExportKeys.parseGeneration(object.key()).orElse(0)
-                    > Exports.getExport(head.getExportsList(), icebergFormat).getGeneration() + 1);
+            ExportKeys.getFormatPrefix(icebergFormat),
+            (head, object) ->
+                !ExportSweep.hasBeenExported(head)
+                    || ExportKeys.parseGeneration(object.key()).orElse(0)
+                        > Exports.getExport(head.getExportsList(), icebergFormat).getGeneration()
+                            + 1)
+        .thenCompose(unused -> sweepNextGeneration(icebergFormat));
+  }
+
+  /**
+   * Objects of the next generation that precede the current one's record are from lost commits. A
+   * withdrawal takes that generation first, so a wrong clock costs only a new export.
+   */
+  private CompletableFuture<Void> sweepNextGeneration(int icebergFormat) {
+    CleanupSnapshot head = CleanupSnapshot.of(context.engine().findState().orElseThrow());
+    ExportReference current =
+        Exports.getExport(head.state().getHeader().getExportsList(), icebergFormat);
+    // S3 truncates modification times to seconds.
+    Instant latestTime =
+        Comparators.min(
+            cutoff, Instant.ofEpochMilli(current.getTimestampMs()).truncatedTo(ChronoUnit.SECONDS));
+    List<ObjectInfo> objects = new ArrayList<>();
+    return Listings.visitRange(
+            context.engine().getStore(),
+            ExportKeys.getGenerationPrefix(icebergFormat, current.getGeneration() + 1),
+            "",
+            null,
+            objects::addAll)
+        .thenCompose(
+            unused ->
+                objects.stream().anyMatch(object -> object.lastModified().isBefore(latestTime))
+                    ? new ExportSweep(context, head).withdrawExport(current)
+                    : completedFuture(false))
+        .thenCompose(
+            isWithdrawn ->
+                isWithdrawn ? context.deleter().deleteOrphans(objects) : completedFuture(null));
   }
 
   private CompletableFuture<Void> deleteMatches(

@@ -22,8 +22,10 @@ record StandaloneExports(ObjectStore store) {
         new ErasureDelay(
             ErasureDelay.Cause.STANDALONE_EXPORT,
             0,
-            "The standalone Iceberg export in %s may hold values of the deleted rows; unless another catalog uses it, purge with --delete-standalone-export"
-                .formatted(store.getLocation(getPrefix(directory)))));
+            "The standalone Iceberg export in %s may hold values of the deleted rows; unless another catalog uses it, run `tablelog purge %s --delete-standalone-export`"
+                .formatted(
+                    store.getLocation(getPrefix(directory)),
+                    TableNames.referToDirectory(directory))));
   }
 
   void deleteExports(String directory) {

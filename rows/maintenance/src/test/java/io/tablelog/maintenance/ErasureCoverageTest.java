@@ -14,6 +14,7 @@ import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.log.LogFile;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
@@ -205,6 +206,35 @@ class ErasureCoverageTest extends WarehouseTest {
         .contains(Map.of());
   }
 
+  @Test
+  void purgeCoversADroppedTableThatGotItsNameByARenameUntilItsExportIsGone() throws Exception {
+    appendFiles(0, 1, 100);
+    String key = getKey(listFiles(0).get(0));
+    store.putObject("t/iceberg/metadata/manifest.avro", new byte[1]).join();
+    reopenCatalog();
+    catalog.renameTable("t", "users");
+    catalog.dropTable("users");
+    catalog.createTable("users", DEFINITION);
+    catalog.renameTable("users", "former");
+    catalog.createTable("users", DEFINITION);
+    catalog.createTable("unrelated", DEFINITION);
+    elapsedTime = Duration.ofDays(8);
+    MaintenanceWorker worker = createWorker(Optional.empty());
+
+    for (int runCount = 0; runCount < 2; runCount++) {
+      assertThat(worker.purgeTable("users", Predicates.alwaysTrue(), NO_RETENTION).delays())
+          .map(ErasureDelay::cause)
+          .contains(ErasureDelay.Cause.STANDALONE_EXPORT);
+    }
+
+    assertThat(store.headObject(key).join()).isEmpty();
+    assertThat(worker.purgeTable("unrelated", Predicates.alwaysTrue(), NO_RETENTION).complete())
+        .isTrue();
+    worker.deleteStandaloneExports("t/");
+    assertThat(worker.purgeTable("users", Predicates.alwaysTrue(), NO_RETENTION).complete())
+        .isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void purgeIgnoresATableThatLeftTheNameByARename(boolean wasUndropped) throws Exception {
@@ -217,6 +247,19 @@ class ErasureCoverageTest extends WarehouseTest {
     catalog.renameTable("t", "former");
     catalog.dropTable("former");
     catalog.createTable("t", DEFINITION);
+
+    assertThat(purgeTable(NO_RETENTION).complete()).isTrue();
+  }
+
+  @Test
+  void purgeIgnoresADamagedTableThatWasCreatedAgainUnderItsOwnName() throws Exception {
+    for (int dropCount = 0; dropCount < 2; dropCount++) {
+      catalog.createTable("other", DEFINITION);
+      catalog.dropTable("other");
+    }
+    catalog.createTable("other", DEFINITION);
+    store.putObject("other/" + LogFile.getKey(1), new byte[1]).join();
+    reopenCatalog();
 
     assertThat(purgeTable(NO_RETENTION).complete()).isTrue();
   }
