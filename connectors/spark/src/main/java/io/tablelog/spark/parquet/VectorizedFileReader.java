@@ -7,6 +7,7 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.parquet.format.FileRules;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.Arrays;
@@ -77,6 +78,8 @@ public final class VectorizedFileReader {
         ParquetFileReader.readFooter(
             inputFile, HadoopReadOptions.builder(configuration).build(), stream);
     MessageType fileSchema = footer.getFileMetaData().getSchema();
+    FileRules.checkFieldIds(
+        file, fileSchema.getFields().stream().anyMatch(column -> column.getId() != null));
     FileProjection projection =
         new FileProjection(
             request.definition(),

@@ -121,6 +121,7 @@ record LocalFile(Path path, Layout layout, List<Range<Long>> positionRanges) {
       ParquetFooter footer,
       ScanScope scope,
       List<Range<Long>> positionRanges) {
+    FileRules.checkFieldIds(file, footer);
     FileRules.verifyChecksums(
         footer, FileRanges.ofFile(path), scope.findColumnIndexes(file, footer)::contains);
     Layout layout =

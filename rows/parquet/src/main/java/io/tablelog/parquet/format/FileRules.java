@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.github.luben.zstd.ZstdException;
 import io.airlift.compress.MalformedInputException;
+import io.tablelog.client.ExternalStores;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.PrimitiveType;
 import java.io.IOException;
@@ -66,6 +68,23 @@ public final class FileRules {
       throw new IllegalArgumentException("Cannot write " + e.getMessage(), e);
     }
     return footer;
+  }
+
+  /** A migration that inspects only a sample takes the source's word for the field ids. */
+  public static void checkFieldIds(DataFile file, ParquetFooter footer) {
+    checkFieldIds(
+        file,
+        footer.getRoot().children().stream().anyMatch(column -> column.getFieldId().isPresent()));
+  }
+
+  /** Like the other form, for a reader with its own footer. */
+  public static void checkFieldIds(DataFile file, boolean storesFieldId) {
+    checkArgument(
+        storesFieldId
+            || !(file.hasFieldIds()
+                && file.hasLineage()
+                && ExternalStores.isAbsolute(file.getPhysicalPath())),
+        "no column has a field id, and the migrated source had no name mapping");
   }
 
   /** Checks a file that becomes part of a table as it is. */

@@ -15,6 +15,7 @@ import io.tablelog.parquet.batch.ColumnVector;
 import io.tablelog.parquet.batch.LongVector;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.batch.ScalarVector;
+import io.tablelog.parquet.format.FileRules;
 import io.tablelog.parquet.format.LeafColumn;
 import io.tablelog.parquet.format.ParquetField;
 import io.tablelog.parquet.format.ParquetTypes;
@@ -44,14 +45,7 @@ final class Projection {
     this.definition = definition;
     this.file = source.file();
     this.storedLeaves = LeafColumn.listLeaves(source.footer().getMetadata().getSchema());
-    // A migration that inspects only a sample takes the source's word for the field ids.
-    checkArgument(
-        !(file.hasFieldIds()
-                && file.hasLineage()
-                && ExternalStores.isAbsolute(file.getPhysicalPath()))
-            || source.footer().getRoot().children().stream()
-                .anyMatch(column -> column.getFieldId().isPresent()),
-        "no column has a field id, and the migrated source had no name mapping");
+    FileRules.checkFieldIds(file, source.footer());
     for (Field field : fields) {
       ParquetField root = source.footer().getRoot();
       if (field.id() == RowLineage.ROW_ID.id()) {
