@@ -6,6 +6,6 @@
 
 **Cause.** A batch's deadline started when its predecessor had an outcome.
 
-**Fix.** `BatchDeadline` starts at the call, and again when an earlier batch of the writer is decided, so a long but moving queue does not fail. The queue of a process's own sequencer still has no deadline; each of its requests has one.
+**Fix.** `BatchDeadline` starts at the call, and again when an earlier batch of the writer is decided, so a long but moving queue does not fail. The queue of a process's own sequencer has [its own rule](bug-lead-own-sequencer-adds-up-timeouts.md).
 
 **Test.** `ChangeBatchCallTest.timesOutTogetherWithTheBatchAheadOfIt` and `restartsItsTimeoutWhenTheBatchAheadOfItCommits`.

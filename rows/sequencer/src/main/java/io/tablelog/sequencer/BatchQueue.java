@@ -1,16 +1,22 @@
 package io.tablelog.sequencer;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.GroupedBatch;
+import io.tablelog.client.TableUnavailableException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongPredicate;
 
 /** The batches that wait for a sequencer, in the order of their submission. Not thread-safe. */
@@ -20,7 +26,19 @@ final class BatchQueue {
 
   private final Deque<WaitingBatch> batches = new ArrayDeque<>();
 
+  /** For each batch that no group has had yet, the value of {@link #groupCount} at its arrival. */
+  private final IdentityHashMap<WaitingBatch, Long> arrivalCounts = new IdentityHashMap<>();
+
+  /** The only field that other threads change. */
+  private final Queue<Timeout> timeouts = new ConcurrentLinkedQueue<>();
+
+  private long groupCount;
+
+  /** The table has not answered the requests of the group with that number. */
+  private record Timeout(long groupNumber, Throwable failure) {}
+
   void addBatch(WaitingBatch batch) {
+    arrivalCounts.put(batch, groupCount);
     batches.add(batch);
   }
 
@@ -40,6 +58,7 @@ final class BatchQueue {
    * @param fitsMemory tests the sum of the members' {@link WaitingBatch#estimateWorkingByteCount}
    */
   List<WaitingBatch> takeGroup(LongPredicate fitsMemory) {
+    failTimedOutBatches();
     List<WaitingBatch> group = new ArrayList<>();
     Set<BatchId> ids = new HashSet<>();
     Map<String, Long> highestNumbers = new HashMap<>();
@@ -76,6 +95,45 @@ final class BatchQueue {
       group.add(batches.remove());
     }
     deferred.forEach(batches::push);
+    if (!group.isEmpty() && arrivalCounts.containsKey(group.get(0))) {
+      watchGroup(++groupCount, group.get(0));
+    }
+    group.forEach(arrivalCounts::remove);
     return group;
+  }
+
+  private void watchGroup(long groupNumber, WaitingBatch member) {
+    var unused =
+        member
+            .outcome()
+            .whenComplete(
+                (result, failure) -> {
+                  if (failure != null
+                      && Throwables.getCausalChain(failure).stream()
+                          .anyMatch(TableUnavailableException.class::isInstance)) {
+                    timeouts.add(new Timeout(groupNumber, failure));
+                  }
+                });
+  }
+
+  /**
+   * Fails the batches that have waited through a group's whole request timeout. Otherwise a backlog
+   * would take one timeout for each of its groups.
+   */
+  private void failTimedOutBatches() {
+    while (!timeouts.isEmpty()) {
+      Timeout timeout = timeouts.remove();
+      List<WaitingBatch> expired =
+          batches.stream()
+              .filter(
+                  batch ->
+                      arrivalCounts.getOrDefault(batch, Long.MAX_VALUE) < timeout.groupNumber())
+              .toList();
+      Set<WaitingBatch> members = Sets.newIdentityHashSet();
+      members.addAll(expired);
+      batches.removeIf(members::contains);
+      expired.forEach(arrivalCounts::remove);
+      expired.forEach(batch -> batch.outcome().completeExceptionally(timeout.failure()));
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.tablelog.sequencer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
@@ -299,6 +300,43 @@ final class SequencerTest {
     BatchId batch = createBatchId();
     KeyedTable.of(table).commitBatch(changes, batch);
     AtomicBoolean hasOutage = new AtomicBoolean();
+
+    try (Catalog other = openCatalog(hasOutage)) {
+      KeyedTable retrying = KeyedTable.of(other.loadTable("t"));
+      hasOutage.set(true);
+
+      assertThatThrownBy(() -> retrying.commitBatch(changes, batch))
+          .isInstanceOf(CommitOutcomeUnknownException.class);
+      hasOutage.set(false);
+    }
+  }
+
+  @Test
+  void failsTheQueuedBatchesTogetherDuringAnOutage() {
+    createTable(null);
+    ChangeBatch changes = createBatch(List.of(addUpsert(1, "a")));
+    BatchId batch = createBatchId();
+    AtomicBoolean hasOutage = new AtomicBoolean();
+
+    try (Catalog other = openCatalog(hasOutage)) {
+      KeyedTable keyed = KeyedTable.of(other.loadTable("t"));
+      hasOutage.set(true);
+      // Each copy needs a group of its own, whose attempt takes one request timeout.
+      List<CompletableFuture<Committed>> outcomes =
+          Stream.generate(() -> keyed.commitBatchAsync(changes, batch, null)).limit(8).toList();
+
+      List<Throwable> failures =
+          outcomes.stream().map(outcome -> catchThrowable(outcome::join).getCause()).toList();
+      hasOutage.set(false);
+
+      assertThat(failures).hasOnlyElementsOfType(CommitOutcomeUnknownException.class);
+      assertThat(failures.stream().map(Throwable::getCause).distinct())
+          .as("the failures of separate attempts")
+          .hasSizeLessThan(5);
+    }
+  }
+
+  private Catalog openCatalog(AtomicBoolean hasOutage) {
     ObjectStore failingStore =
         Reflection.newProxy(
             ObjectStore.class,
@@ -307,19 +345,10 @@ final class SequencerTest {
                     ? CompletableFuture.failedFuture(
                         new StorageException("outage", /* retryable= */ true))
                     : method.invoke(store.getUnobservedStore(), arguments));
-
-    try (Catalog other =
-        Catalog.builder()
-            .setObjectStore(failingStore)
-            .setRequestTimeout(Duration.ofSeconds(3))
-            .build()) {
-      KeyedTable retrying = KeyedTable.of(other.loadTable("t"));
-      hasOutage.set(true);
-
-      assertThatThrownBy(() -> retrying.commitBatch(changes, batch))
-          .isInstanceOf(CommitOutcomeUnknownException.class);
-      hasOutage.set(false);
-    }
+    return Catalog.builder()
+        .setObjectStore(failingStore)
+        .setRequestTimeout(Duration.ofSeconds(3))
+        .build();
   }
 
   @Test
