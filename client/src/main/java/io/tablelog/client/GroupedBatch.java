@@ -97,6 +97,11 @@ public final class GroupedBatch {
     return BatchId.fromMember(proto);
   }
 
+  /** Returns the lease of {@link #withLease}, or 0. */
+  public long getLeaseId() {
+    return proto.getLeaseId();
+  }
+
   public int getByteCount() {
     return proto.getSerializedSize();
   }

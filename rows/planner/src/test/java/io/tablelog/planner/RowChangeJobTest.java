@@ -1,6 +1,7 @@
 package io.tablelog.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
@@ -17,6 +18,7 @@ import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.planner.engine.Execution;
 import io.tablelog.planner.engine.Statement;
+import io.tablelog.testing.KnownBugs;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -355,6 +357,31 @@ class RowChangeJobTest {
     assertThatThrownBy(job::commitWithoutBatchId)
         .isInstanceOf(CommitConflictException.class)
         .hasMessageContaining("another table");
+  }
+
+  @Test
+  void commitsBesideAStreamAlthoughItsSourceReadsTheWholeTarget() throws Exception {
+    MergeEngine engine = table.createEngine(Merge.createUpsert(createRows(0, 3)), -1, 1000, true);
+    Job job =
+        new RowChangeJob(
+            table.getTable(),
+            "merge",
+            RedoPolicy.DEFAULT,
+            transaction ->
+                new MergeStatement(
+                    engine,
+                    EXECUTION,
+                    Predicates.alwaysTrue(),
+                    round -> {
+                      if (!transaction.isHolding()) {
+                        table.appendRows(createRows(9, 10));
+                      }
+                    }));
+
+    KnownBugs.expectFailure(
+        "merge-refused-beside-streams",
+        "That happened in each of \\d+ runs",
+        () -> assertThatCode(job::commitWithoutBatchId).doesNotThrowAnyException());
   }
 
   @Test

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Committed;
 import io.tablelog.client.GroupRefusedException;
+import io.tablelog.client.LeaseClosedException;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +64,8 @@ final class GroupCommit implements AutoCloseable {
   /** The batches that this transaction may still commit. */
   private final List<WaitingBatch> members;
 
+  private Supplier<Optional<List<WaitingBatch>>> memberSource = Optional::empty;
+  private Runnable closedLeaseListener = () -> {};
   private @Nullable GroupPlan plan;
 
   /** The edits that the transaction has. */
@@ -92,6 +96,19 @@ final class GroupCommit implements AutoCloseable {
     this.members = new ArrayList<>(batches);
     transaction.setOperation(Sequencer.OPERATION);
     transaction.setPreviewListener(context.index()::prefetchFiles);
+  }
+
+  /**
+   * After a long wait, the group's next round has the batches that {@code source} yields, if any.
+   * Those that arrived during the wait would otherwise need a turn and a hold of their own.
+   */
+  void setMemberSource(Supplier<Optional<List<WaitingBatch>>> source) {
+    memberSource = source;
+  }
+
+  /** {@code listener} runs after the log has refused a member for its lease, unless in a hold. */
+  void setClosedLeaseListener(Runnable listener) {
+    closedLeaseListener = listener;
   }
 
   /** Must precede {@link #commitBatches}. */
@@ -167,8 +184,8 @@ final class GroupCommit implements AutoCloseable {
       if (roundCount > 1 || expectsConflict) {
         contention.requestHold(/* isShrinking= */ false);
       }
+      Stopwatch waitTime = Stopwatch.createStarted();
       try {
-        Stopwatch waitTime = Stopwatch.createStarted();
         Committed committed = contention.commitInTurn(() -> sendGroup(waitTime));
         context.progress().recordStep();
         LOG.debug(
@@ -199,6 +216,12 @@ final class GroupCommit implements AutoCloseable {
             .getFailures()
             .forEach(
                 (index, failure) -> members.get(index).outcome().completeExceptionally(failure));
+        if (!transaction.isHolding()
+            && refusal.getFailures().values().stream()
+                .anyMatch(LeaseClosedException.class::isInstance)) {
+          closedLeaseListener.run();
+          context.progress().recordStep();
+        }
         memory.reacquireBytes();
         stopwatch.reset().start();
         if (!transaction.isHolding()) {
@@ -232,9 +255,19 @@ final class GroupCommit implements AutoCloseable {
           restartReads(conflict.getConflictingVersion());
         } else {
           transaction.advanceReadVersion();
+          context.progress().recordStep();
         }
       }
+      if (waitTime.elapsed().compareTo(LONG_ROUND) > 0 && !transaction.isHolding()) {
+        memberSource.get().ifPresent(this::replaceMembers);
+      }
     }
+  }
+
+  private void replaceMembers(List<WaitingBatch> batches) {
+    setMembers(batches);
+    isHeadConfirmed = false;
+    completeDuplicates(members);
   }
 
   @Override
@@ -312,7 +345,9 @@ final class GroupCommit implements AutoCloseable {
   private List<StoredRow> findRows(GroupPlan current) {
     List<DataFile> files = transaction.scanFiles(current.keyPredicate);
     readFiles = files;
+    context.progress().recordStep();
     List<StoredRow> rows = current.search.findRows(files);
+    context.progress().recordStep();
     context
         .index()
         .retainFiles(
@@ -362,6 +397,7 @@ final class GroupCommit implements AutoCloseable {
       }
     }
     lookups.forEach(Transfers::awaitResult);
+    context.progress().recordStep();
   }
 
   /**

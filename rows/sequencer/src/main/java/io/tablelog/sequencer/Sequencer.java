@@ -75,6 +75,7 @@ public final class Sequencer implements AutoCloseable {
   private final Runnable idleListener;
   private final WorkingMemory groupMemory;
   private final InterleavedWrites interleaving = new InterleavedWrites();
+  private final LeasedBatches leasedBatches = new LeasedBatches();
 
   // Only the thread that commits uses these.
   private final Set<Partition> markerPartitions = new HashSet<>();
@@ -86,6 +87,9 @@ public final class Sequencer implements AutoCloseable {
   private final BatchQueue queue = new BatchQueue();
   private boolean hasWorker;
   private boolean isClosed;
+
+  /** Whether the worker has taken no batch after those of the group that is committing. */
+  private boolean isCommittingLastGroup;
 
   /** Whether {@link #warmUp} was called during the current idle timeout. */
   private volatile boolean isStandby;
@@ -126,6 +130,7 @@ public final class Sequencer implements AutoCloseable {
 
       startWorker();
       queue.addBatch(batch);
+      leasedBatches.addBatch(batch);
     } finally {
       monitor.leave();
     }
@@ -260,13 +265,24 @@ public final class Sequencer implements AutoCloseable {
         continue;
       }
       if (interleaving.isWriteExpected()) {
+        setCommittingLastGroup(true);
         attempts.awaitEnd();
+        setCommittingLastGroup(false);
       } else {
         attempts.awaitFirstAttempt();
       }
       previous = attempts;
     }
     previous.awaitEnd();
+  }
+
+  private void setCommittingLastGroup(boolean isLast) {
+    monitor.enter();
+    try {
+      isCommittingLastGroup = isLast;
+    } finally {
+      monitor.leave();
+    }
   }
 
   /** Waits for the group's memory, prepares it, and starts its commit after {@code previous}. */
@@ -281,6 +297,8 @@ public final class Sequencer implements AutoCloseable {
       if (prepared.isCompletedExceptionally()) {
         // The wait below cannot be preempted, and the previous group may need this memory.
         memory.close();
+      } else {
+        prepared.join().commit().setMemberSource(() -> extendCommittingGroup(group, memory));
       }
       previous.awaitEnd();
       CommitAttempts attempts = new CommitAttempts();
@@ -336,8 +354,22 @@ public final class Sequencer implements AutoCloseable {
     try {
       queue.returnGroup(group);
       group.clear();
-      group.addAll(queue.takeGroup(fitsMemory));
+      group.addAll(takeUndecidedGroup(fitsMemory));
       return group;
+    } finally {
+      monitor.leave();
+    }
+  }
+
+  /** Returns empty if there is no batch to add, or if one would overtake the next group. */
+  private Optional<List<WaitingBatch>> extendCommittingGroup(
+      List<WaitingBatch> group, WorkingMemory.Allocation memory) {
+    monitor.enter();
+    try {
+      if (!isCommittingLastGroup || queue.isEmpty()) {
+        return Optional.empty();
+      }
+      return Optional.of(extendGroup(group, memory::tryGrowTo));
     } finally {
       monitor.leave();
     }
@@ -350,9 +382,21 @@ public final class Sequencer implements AutoCloseable {
       var unused =
           monitor.waitForUninterruptibly(
               monitor.newGuard(() -> isClosed || !queue.isEmpty()), timeout);
-      return queue.takeGroup(byteCount -> byteCount <= groupMemory.getByteCount());
+      return takeUndecidedGroup(byteCount -> byteCount <= groupMemory.getByteCount());
     } finally {
       monitor.leave();
+    }
+  }
+
+  /** The caller holds the monitor. A decided batch must not defer its writer's later ones. */
+  private List<WaitingBatch> takeUndecidedGroup(LongPredicate fitsMemory) {
+    while (true) {
+      List<WaitingBatch> group = queue.takeGroup(fitsMemory);
+      List<WaitingBatch> undecided = listUndecided(group);
+      if (undecided.size() == group.size()) {
+        return group;
+      }
+      queue.returnGroup(undecided);
     }
   }
 
@@ -377,7 +421,7 @@ public final class Sequencer implements AutoCloseable {
       Consumer<GroupEdits> editsListener) {
     int leaseCount = 1;
     for (List<WaitingBatch> batches = group;
-        !batches.isEmpty();
+        prepared != null || !batches.isEmpty();
         batches = listUndecided(batches), prepared = null) {
       try {
         runTransaction(
@@ -398,6 +442,7 @@ public final class Sequencer implements AutoCloseable {
 
   private void runTransaction(PreparedGroup prepared, Consumer<GroupEdits> editsListener) {
     try (GroupCommit commit = prepared.commit()) {
+      commit.setClosedLeaseListener(() -> leasedBatches.failAbandonedBatches(context.table()));
       try {
         compactMarkers(commit.commitBatches(editsListener));
       } catch (ObjectNotFoundException missing) {

@@ -1,10 +1,13 @@
 package io.tablelog.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tablelog.client.Append;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.GroupedBatch;
+import io.tablelog.client.LeaseClosedException;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicates;
@@ -15,11 +18,15 @@ import io.tablelog.parquet.store.WorkingMemory;
 import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.sequencer.index.IndexMemory;
 import io.tablelog.sequencer.index.KeyIndex;
+import io.tablelog.testing.KnownBugs;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -82,6 +89,90 @@ final class DelayedGroupTest {
     try (WorkingMemory.Allocation allocation = groupMemory.allocateBytes(0)) {
       assertThat(allocation.tryGrowTo(groupMemory.getByteCount())).isTrue();
       assertThat(allocation.tryGrowTo(groupMemory.getByteCount() + 1)).isFalse();
+    }
+  }
+
+  @Test
+  void addsTheBatchesThatArrivedWhileAGroupWaitedBesideConstantWriters()
+      throws InterruptedException {
+    try (Sequencer sequencer = createSequencer(reserved)) {
+      // After these interleaved writes, the sequencer prepares no group ahead.
+      for (int batchNumber = 1; batchNumber <= 4; batchNumber++) {
+        KeyedTable.of(reserved).commitBatch(createBatch(2, 0), BatchId.of("other", batchNumber));
+        submitBatch(sequencer, 1, batchNumber).join();
+      }
+      CompletableFuture<JobResult> first;
+      CompletableFuture<JobResult> second;
+      try (Transaction holder = reserved.beginTransaction();
+          Transaction nextHolder = reserved.beginTransaction()) {
+        holder.reserveRows(Predicates.alwaysTrue(), Duration.ofSeconds(60));
+        nextHolder.reserveRows(Predicates.alwaysTrue(), Duration.ofSeconds(60));
+        first = store.pauseAtUpload(() -> submitBatch(sequencer, 50, 5));
+        second = submitBatch(sequencer, 1, 6);
+        store.resumeUploads();
+        // The first group gives up its memory only after it has waited for a second.
+        groupMemory.allocateBytes(groupMemory.getByteCount()).close();
+        commitConflictingBatch(holder, 1);
+        // The group takes a turn behind nextHolder, and so gets no hold at this conflict.
+        while (reserved.getLeases().stream().mapToInt(lease -> lease.reservations().size()).sum()
+            < 2) {
+          Thread.sleep(10);
+        }
+      }
+
+      assertThat(second.join().version()).isEqualTo(first.join().version());
+    }
+    assertThat(KeyedTable.of(reserved).lookUpRows(Map.of("id", 0)))
+        .containsExactly(Map.of("id", 0L, "value", 6L));
+  }
+
+  @Test
+  void runsNoRoundForTheQueuedBatchesOfAClosedLease() {
+    long leaseId;
+    try (Transaction closed = reserved.beginTransaction()) {
+      leaseId = closed.getFileAllocator().getLeaseId();
+    }
+    try (Sequencer sequencer = createSequencer(reserved)) {
+      // Each lower number of the writer needs a group of its own.
+      IntFunction<CompletableFuture<JobResult>> submitAbandoned =
+          batchNumber ->
+              sequencer.submitBatch(
+                  createBatch(1, batchNumber),
+                  GroupedBatch.of(BatchId.of("abandoned", batchNumber), Sequencer.OPERATION)
+                      .withLease(leaseId, List.of()));
+      List<CompletableFuture<JobResult>> results = new ArrayList<>();
+      results.add(store.pauseAtUpload(() -> submitAbandoned.apply(20)));
+      for (int batchNumber = 19; batchNumber > 0; batchNumber--) {
+        results.add(submitAbandoned.apply(batchNumber));
+      }
+      store.resumeUploads();
+
+      for (CompletableFuture<JobResult> result : results) {
+        assertThatThrownBy(result::join).hasCauseInstanceOf(LeaseClosedException.class);
+      }
+      assertThat(submitBatch(sequencer, 1, 1).join().duplicate()).isFalse();
+    }
+    assertThat(store.uploadedKeys).hasSizeLessThan(10);
+  }
+
+  @Test
+  void commitsAGroupBeforeAHundredLaterAppendsWhileAnEarlierTurnLasts() throws Exception {
+    try (Sequencer sequencer = createSequencer(reserved);
+        Transaction earlier = reserved.beginTransaction()) {
+      submitBatch(sequencer, 1, 1).join();
+      earlier.reserveRewrites(Predicates.alwaysTrue(), Duration.ofMinutes(2));
+
+      CompletableFuture<JobResult> replacement =
+          store.pauseAtUpload(() -> submitBatch(sequencer, 1, 2));
+      store.resumeUploads();
+      for (int batchNumber = 0; batchNumber < 100; batchNumber++) {
+        try (Append append = reserved.beginAppend()) {
+          append.commitBatch(BatchId.of("stream", batchNumber));
+        }
+      }
+
+      KnownBugs.expectFailure(
+          "upsert-starvation", "to be done", () -> assertThat(replacement).isDone());
     }
   }
 

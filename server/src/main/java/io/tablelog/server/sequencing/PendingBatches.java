@@ -102,7 +102,9 @@ final class PendingBatches implements AutoCloseable {
 
   /** A batch that timed out here would be sent again, and its old copy would cost a round. */
   private boolean isProgressing(Call call) {
-    return service.hasProgressSince(call.request(), call.arrivalNanos())
+    // A step counts for a whole timeout, of which the time until the report is one half.
+    return service.hasProgressSince(
+            call.request(), call.arrivalNanos() - call.delayReportTime().toNanos())
         || SequencerClient.hasReservationDelaySince(
             catalog, call.request().getTable(), call.arrivalNanos());
   }
