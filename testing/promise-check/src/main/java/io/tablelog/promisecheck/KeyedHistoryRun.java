@@ -92,30 +92,26 @@ final class KeyedHistoryRun {
     return History.readDirectory(historyDirectory);
   }
 
-  /**
-   * Starts when a server's sequencer has committed, since a cold process is slow anyway. A long run
-   * has dedicated cores, so there even the first client, with its short timeout, must commit.
-   */
+  /** Starts when the servers' sequencers are warm, since a cold process is slow anyway. */
   private static void runFaultFreeLoad(
       Deployment deployment, RunSettings settings, Recorder recorder) throws InterruptedException {
-    boolean isLongRun = settings.duration().compareTo(MAX_FAULT_FREE_DURATION) >= 0;
-    waitForServedUpsert(deployment, isLongRun ? 1 : settings.clientCount());
+    waitForServedUpserts(deployment, settings.clientCount());
     long startNanos = System.nanoTime();
     Thread.sleep(Comparators.min(settings.duration(), MAX_FAULT_FREE_DURATION).toMillis());
     recorder.recordEndedCall(
         new RunTask(Task.FAULT_FREE_LOAD), startNanos, Response.createResult(0, Digest.EMPTY));
   }
 
-  private static void waitForServedUpsert(Deployment deployment, int clientCount)
+  private static void waitForServedUpserts(Deployment deployment, int clientCount)
       throws InterruptedException {
     try (Catalog catalog = deployment.openCatalog()) {
       Table table = catalog.loadTable(Workload.TABLE_NAME);
       HistoryRun.waitUntil(
-          "an upsert through a server by one of the first %s clients".formatted(clientCount),
+          "an upsert of each client that uses the servers",
           () ->
               IntStream.range(0, clientCount)
                   .filter(Deployment::usesServers)
-                  .anyMatch(index -> !table.listWriterIds("upsert-client-" + index).isEmpty()));
+                  .allMatch(index -> !table.listWriterIds("upsert-client-" + index).isEmpty()));
     }
   }
 

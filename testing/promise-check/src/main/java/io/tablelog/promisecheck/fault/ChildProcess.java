@@ -146,7 +146,8 @@ final class ChildProcess implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    if (process != null) {
+    // After the exit, onExit() would wait for an unrelated process that reuses the process id.
+    if (process != null && process.isAlive()) {
       process.destroyForcibly().onExit().join();
     }
     for (TcpProxy proxy : storageProxies) {
