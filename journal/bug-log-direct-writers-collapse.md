@@ -22,6 +22,8 @@ after a recovery until the committer spaced its objects. Without fix 2, the real
 
 **Cost.** A dead committer is noticed later on a slow store. Following a backlog of 200 objects without the hint takes about nine rounds of reads instead of four.
 
-**Limit.** In a simulation in which every write took 3 s, few commits landed until the delay ended, and some appends timed out.
+**Limit.** With all processes on 2 cores, 1,986 of 2,400 appends failed or were unfinished, and 953 committed in the end. The store was fast, with GETs of 41 ms at the median, and the processes used 1.96 cores.
+They made 102 reads for each commit, or about 900 a second, which is half of what the load needs. All 300 writers share one process there, so the committer lacks processors as much as its followers. The 1,940 failures on a saturated machine fit that cause.
+[Slow writes](bug-direct-writers-time-out-on-slow-store.md) had other causes.
 
 **Test.** `DirectOverloadTest`, `HedgingObjectStoreTest.sendsFewCopiesOfASuddenBurstOfSlowRequests`.

@@ -6,4 +6,4 @@
 - **Fix:** None was built. A serializable commit needs a period without conflicting commits as long as that work, and the reservation is the limit that users set on the delay of
   appends. The error names that setting.
 - **Cost:** None.
-- **Test:** `RowChangeJobTest.namesTheRemedyWhenNoRoundFitsInAHold` and `namesTheRemedyWhenItsOwnSourceKeepsChanging`.
+- **Test:** `RowChangeJobTest.namesTheRemedyWhenNoRoundFitsInAHold` and `namesTheRemedyWhenItsOwnSourceKeepsChanging`. `commitsBesideAStreamAlthoughItsSourceReadsTheWholeTarget` is the expected failure.

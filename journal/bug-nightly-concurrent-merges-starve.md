@@ -27,5 +27,7 @@ With ordered turns the script passed once, in 121 s, and then failed four times 
 | On two cores | First commit | Last commit | Appends: median, p99, slowest |
 |---|---|---|---|
 | Eight merges, before | none in 150 s | | 0.30, 1.0 and 1.6 s, with no hold |
-| Eight merges | 25 s | 68 s | 0.21, 2.4 and 3.1 s |
+| Eight merges, three consecutive runs | 7, 20 and 36 s | 51, 74 and 85 s | up to 0.24, 2.9 and 3.7 s |
 | Twenty merges | 43 s | 183 s | 0.21, 1.9 and 3.3 s |
+
+The [slower merges of the engine benchmark](cost-of-the-fixes-to-0.2.0.md) have not been measured again.

@@ -4,8 +4,26 @@
 - **Symptom:** On saturated cores, beside other sequencers, statements and appends, a server's sequencer committed nothing for 29 s or more. With five clients on four cores, one with a timeout of 5 s had no upsert in 3 minutes.
 - **Cause:** Its holds were shorter than its rounds, its turns lost their position, and each change of a property or of the partitioning cost it a round. A member whose client has timed out costs a round too.
 - **Fix:** [Holds of three rounds](bug-overload-upserts-starve-beside-appends.md) and [ordered turns](bug-nightly-concurrent-merges-starve.md). A slow group beside constant writers escalates at its first refusal, and commits beside those alterations.
-- **Still slow:** A group needs two or three rounds, and a batch also waits for the previous group. A client whose request timeout is below that commits few upserts, and its abandoned batches cost the others a round.
-  On heavily saturated cores, over half of the check's upserts, whose timeouts are 5 and 20 s, still ended as unknown. A run of seed 45 on three busy cores failed before its first fault, because the client with 5 s had no upsert in 3 minutes. So this bug is open.
 - **Failed attempt:** We delayed the sequencers' data requests by 0.25 to 0.7 s, so that the check would tell the old code from the new on any machine. At 0.25 and 0.5 s both committed, so that mode was dropped.
 - **Cost:** As for those two fixes.
-- **Test:** `ContendedUpsertTest`, `SequencerTest.commitsInOneRoundBesideChangesOfPropertiesAndPartitioning`, and the check's rule `NO_STARVATION`, which has so far fired only in `KeyedHistoryCheckerTest`.
+- **Test:** `ContendedUpsertTest`, `SequencerTest.commitsInOneRoundBesideChangesOfPropertiesAndPartitioning`, and the check's rule `NO_STARVATION`.
+
+## Seed 45 on three cores
+
+That run, with five clients, failed before its first fault, because a client with a timeout of 5 s had no upsert in 3 minutes. Each step of a sequencer takes 1 to 5 s there. Logs of the rounds and the commit loop showed these causes.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A batch timed out while its sequencer worked. Its client closed the lease, so the log refused the group, and during the next round other members timed out. | The sequencer reports progress, which restarts the timeout. | `SequencerBacklogTest` |
+| The server killed a sequencer that needed over a minute to start. | It waits while the child uses processor time. | `SequencerStartTest` |
+| Each abandoned batch cost a round, and deferred its writer's later batches. | `LeasedBatches` fails them all at the first such refusal. | `DelayedGroupTest` |
+| Batches that arrived while a group waited for its turn needed another turn. | That group takes them. | `DelayedGroupTest` |
+| A direct writer delivered no refusal while one of its lease renewals waited in the inbox, which was always. | Such answers pass renewals. | `BusyServerTest` |
+| A committer does not log that it denies a hold, so a direct writer waited for it until its timeout. | A request that the inbox has ignored gets no hold. | `HoldTest` |
+| Each new request of a direct writer took another slot. Two writers caused polls of 96 slots, which took up to 4 s. | A writer reuses its slot. | `BusyServerTest` |
+
+- **Result:** In the last two runs, every client that uses the servers had an upsert after 107 and 171 s. The check now waits for all of them, in short runs too. Both short scenarios had no violation on two cores.
+- **Cost:** A batch whose sequencer hangs times out after up to twice the request timeout.
+- **`NO_STARVATION` in real runs:** It fired for a direct client, with 194 versions, while the last three causes were still unfixed, as they are in 0.2.0.
+- **Still open:** It still fires in that run. About ten statements, reverts, compactions and sequencers each need a turn of 5 to 10 s, so a client waits 45 to 90 s for an upsert, while appends add up to 220 versions.
+  `DelayedGroupTest.commitsAGroupBeforeAHundredLaterAppendsWhileAnEarlierTurnLasts` is the expected failure. Letting upserts pass the turns of statements was not tried, because those turns exist for statements that upserts starve.
