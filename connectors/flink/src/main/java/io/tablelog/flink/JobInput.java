@@ -109,9 +109,16 @@ record JobInput(Transformation<?> output) {
   private Stream<Transformation<?>> streamNodesAfterAggregations() {
     return Streams.stream(
             Traverser.<Transformation<?>>forGraph(
-                    node -> isAggregation(node) ? List.of() : node.getInputs())
+                    node -> endsChangelog(node) ? List.of() : node.getInputs())
                 .breadthFirst(output))
-        .filter(node -> !isAggregation(node));
+        .filter(node -> !endsChangelog(node));
+  }
+
+  /** A broadcast gives every subtask all rows, so it has side input and not the changes. */
+  private static boolean endsChangelog(Transformation<?> node) {
+    return isAggregation(node)
+        || (node instanceof PartitionTransformation<?> exchange
+            && exchange.getPartitioner().isBroadcast());
   }
 
   /** Includes the keyed operators of Flink's planner. */

@@ -17,10 +17,12 @@ import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.KeyedStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.api.functions.co.CoFlatMapFunction;
 import org.apache.flink.streaming.api.graph.StreamEdge;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.apache.flink.types.Row;
+import org.apache.flink.util.Collector;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -288,6 +290,36 @@ class ChangeOrderTest extends KeyedTableFixture {
       rowCount++;
       return Row.of(row.getField(0), "count-" + rowCount);
     }
+  }
+
+  @Test
+  void upsertsOrderedChangesBesideARebalancedBroadcastInput() throws Exception {
+    StreamExecutionEnvironment environment = createEnvironment(Map.of());
+    DataStream<Long> rules = environment.fromData(1L).setParallelism(1).filter(rule -> true);
+    shuffleByKey(
+            environment
+                .fromData(List.of(Row.of(0L, "first"), Row.of(0L, "last")), ROW_TYPE)
+                .setParallelism(1))
+        .connect(rules.broadcast())
+        .flatMap(new RuleIgnorer(), ROW_TYPE)
+        .sinkTo(createSink().setUpsert(true).build())
+        .uid("sink");
+
+    environment.execute();
+
+    assertThat(readRows(table)).containsExactly("[0, last, null]");
+  }
+
+  private static final class RuleIgnorer implements CoFlatMapFunction<Row, Long, Row> {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public void flatMap1(Row change, Collector<Row> output) {
+      output.collect(change);
+    }
+
+    @Override
+    public void flatMap2(Long rule, Collector<Row> output) {}
   }
 
   @Test
