@@ -27,3 +27,4 @@ That run, with five clients, failed before its first fault, because a client wit
 - **`NO_STARVATION` in real runs:** It fired for a direct client, with 194 versions, while the last three causes were still unfixed, as they are in 0.2.0.
 - **Still open:** It still fires in that run. About ten statements, reverts, compactions and sequencers each need a turn of 5 to 10 s, so a client waits 45 to 90 s for an upsert, while appends add up to 220 versions.
   `DelayedGroupTest.commitsAGroupBeforeAHundredLaterAppendsWhileAnEarlierTurnLasts` is the expected failure. Letting upserts pass the turns of statements was not tried, because those turns exist for statements that upserts starve.
+- **Other core counts:** On six cores, that run had served upserts after 31 s and a median of 3 to 6 s for each client, and `NO_STARVATION` fired once. A short run on one core had no served upsert in 3 minutes.
