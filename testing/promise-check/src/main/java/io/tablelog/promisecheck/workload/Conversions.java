@@ -154,7 +154,9 @@ public final class Conversions {
       return Outcome.UNKNOWN;
     } else if (failure instanceof VersionUnavailableException) {
       return Outcome.VERSION_UNAVAILABLE;
-    } else if (failure.getCause() instanceof ObjectNotFoundException) {
+    } else if (failure instanceof ObjectNotFoundException
+        || failure.getCause() instanceof ObjectNotFoundException) {
+      // ParquetFiles reads the store itself, whereas the client wraps the store's exception.
       return Outcome.FILE_MISSING;
     } else if (failure instanceof TableUnavailableException
         || (failure instanceof StorageException storageFailure && storageFailure.isRetryable())) {
