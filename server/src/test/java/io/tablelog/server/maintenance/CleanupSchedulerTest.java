@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.DroppedTable;
 import io.tablelog.client.FileAllocator;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.engine.EnginePool;
@@ -17,6 +18,8 @@ import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.server.metrics.ServerMetrics;
 import io.tablelog.storage.MemoryObjectStore;
+import io.tablelog.storage.ObjectStore;
+import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -54,21 +57,7 @@ class CleanupSchedulerTest {
   void cleansDailyAndSweepsFullyWeekly() throws InterruptedException {
     FileAllocator allocator = abandonTransaction();
     EnginePool pool = new EnginePool(store, scheduler, EngineSettings.createDefault());
-    CleanupScheduler cleanup =
-        new CleanupScheduler(
-            pool,
-            scheduler,
-            "server",
-            List.of("server"),
-            CleanupSchedule.DEFAULT,
-            new MemberRetentions(
-                store,
-                scheduler,
-                "server",
-                () -> CompletableFuture.completedFuture(List.of("server")),
-                Optional.empty()),
-            new ServerMetrics(scheduler),
-            Map.of());
+    CleanupScheduler cleanup = startCleanup(pool, "server", List.of("server"));
     try {
       String orphanKey = writeOrphan(allocator);
       wallTime = weeklyTime.minus(Duration.ofDays(1));
@@ -105,21 +94,7 @@ class CleanupSchedulerTest {
       commitAsServer(members.get(0), weeklyTime);
     }
     EnginePool pool = new EnginePool(store, scheduler, EngineSettings.createDefault());
-    CleanupScheduler cleanup =
-        new CleanupScheduler(
-            pool,
-            scheduler,
-            members.get(1),
-            members,
-            CleanupSchedule.DEFAULT,
-            new MemberRetentions(
-                store,
-                scheduler,
-                members.get(1),
-                () -> CompletableFuture.completedFuture(members),
-                Optional.empty()),
-            new ServerMetrics(scheduler),
-            Map.of());
+    CleanupScheduler cleanup = startCleanup(pool, members.get(1), members);
     try {
       wallTime = weeklyTime;
       while (store.headObject(orphanKey).join().isPresent()) {
@@ -129,6 +104,62 @@ class CleanupSchedulerTest {
       cleanup.close();
       pool.shutDown().join();
     }
+  }
+
+  @Test
+  void recordsADropThatBypassedTheCatalogOnceADailyPassExpiresAVersion()
+      throws InterruptedException {
+    ObjectStore storeWithoutCatalog =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                method.getReturnType() == CompletableFuture.class
+                        && arguments[0] instanceof String key
+                        && key.startsWith("catalog.log/")
+                    ? CompletableFuture.failedFuture(
+                        new StorageException(
+                            "Request failed", "HTTP 403 AccessDenied", false, null))
+                    : method.invoke(store, arguments));
+    try (Catalog catalog = openCatalog(store);
+        Catalog restricted = openCatalog(storeWithoutCatalog)) {
+      catalog.createTable(TABLE, TableDefinition.parseText("id int"));
+      restricted.dropTable(TABLE);
+      EnginePool pool = new EnginePool(store, scheduler, EngineSettings.createDefault());
+      CleanupScheduler cleanup = startCleanup(pool, "server", List.of("server"));
+      try {
+        // Cleanup refreshes the catalog's entry when it expires a version of the table.
+        wallTime = weeklyTime.plus(Duration.ofDays(8));
+        while (catalog.listDroppedTables().isEmpty()) {
+          Thread.sleep(20);
+        }
+        assertThat(catalog.listDroppedTables()).containsExactly(new DroppedTable(TABLE, TABLE));
+        assertThat(catalog.listTables()).isEmpty();
+      } finally {
+        cleanup.close();
+        pool.shutDown().join();
+      }
+    }
+  }
+
+  private CleanupScheduler startCleanup(EnginePool pool, String address, List<String> members) {
+    return new CleanupScheduler(
+        pool,
+        scheduler,
+        address,
+        members,
+        CleanupSchedule.DEFAULT,
+        new MemberRetentions(
+            store,
+            scheduler,
+            address,
+            () -> CompletableFuture.completedFuture(members),
+            Optional.empty()),
+        new ServerMetrics(scheduler),
+        Map.of());
+  }
+
+  private Catalog openCatalog(ObjectStore warehouse) {
+    return Catalog.builder().setObjectStore(warehouse).setScheduler(scheduler).build();
   }
 
   private void commitAsServer(String address, Instant time) {
@@ -148,7 +179,7 @@ class CleanupSchedulerTest {
   }
 
   private FileAllocator abandonTransaction() {
-    try (Catalog catalog = Catalog.builder().setObjectStore(store).setScheduler(scheduler).build();
+    try (Catalog catalog = openCatalog(store);
         Transaction abandoned =
             catalog.createTable(TABLE, TableDefinition.parseText("id int")).beginTransaction()) {
       return abandoned.getFileAllocator();
