@@ -223,6 +223,7 @@ class RowCommandsTest {
     assertThat(repeated.exitCode()).isIn(0, 3);
     KnownBugs.expectFailure(
         "operator-undone-import-cannot-be-repeated",
+        "expected: 0 but was: 3",
         () -> assertThat(repeated.exitCode()).isZero());
     runner.runText("restore", "u", "--version=2");
     assertThat(runner.runJson("query", "FROM u")).hasSize(1);

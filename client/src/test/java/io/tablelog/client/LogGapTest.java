@@ -112,7 +112,10 @@ class LogGapTest extends DirectModeFixture {
 
     List<DataFile> files = listFilesWhileListingsFail();
 
-    KnownBugs.expectFailure("log-gap-after-old-hint", () -> assertThat(files).hasSize(80));
+    KnownBugs.expectFailure(
+        "log-gap-after-old-hint",
+        "Expected size: 80 but was: 2 ",
+        () -> assertThat(files).hasSize(80));
   }
 
   @Test

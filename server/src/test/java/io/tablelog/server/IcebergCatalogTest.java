@@ -789,7 +789,9 @@ final class IcebergCatalogTest extends ServerFixture {
       assertThat(failure).hasMessageContaining("Cannot find field 'id'");
     }
     KnownBugs.expectFailure(
-        "iceberg-time-travel-filter-binds-current-names", () -> assertThat(failure).isNull());
+        "iceberg-time-travel-filter-binds-current-names",
+        "Cannot find field 'id'",
+        () -> assertThat(failure).isNull());
   }
 
   @ParameterizedTest

@@ -307,7 +307,10 @@ final class WarehouseCatalogTest extends ServerFixture {
     List<String> names = catalog.listTables();
     catalog.upgradeWarehouse();
     assertThat(catalog.listTables()).isEmpty();
-    KnownBugs.expectFailure("catalog-lists-dropped-table", () -> assertThat(names).isEmpty());
+    KnownBugs.expectFailure(
+        "catalog-lists-dropped-table",
+        "Expecting empty but was: \\[\"tags\"\\]",
+        () -> assertThat(names).isEmpty());
   }
 
   @Test

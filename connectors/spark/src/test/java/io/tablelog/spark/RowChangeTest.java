@@ -533,7 +533,9 @@ class RowChangeTest extends SparkFixture {
       tokens.addAll(queryRows("SELECT v FROM t WHERE id = 1"));
     }
     KnownBugs.expectFailure(
-        "merge-seeded-uuid-accepted", () -> assertThat(tokens.get(1)).isEqualTo(tokens.get(0)));
+        "merge-seeded-uuid-accepted",
+        "expected: \"[0-9a-f-]{36}\" but was: \"[0-9a-f-]{36}\"",
+        () -> assertThat(tokens.get(1)).isEqualTo(tokens.get(0)));
   }
 
   @Test

@@ -444,6 +444,7 @@ class ImportTest extends WarehouseTest {
     Job job = engine.importFiles(createTable("id int"), getLocation());
     KnownBugs.expectFailure(
         "rows-import-revives-rows-of-renamed-files",
+        "Expecting code to raise a throwable",
         () -> assertThatThrownBy(job::commitWithoutBatchId));
   }
 }

@@ -199,7 +199,9 @@ class DeleteMarkerTest extends WarehouseTest {
 
     List<Object> ids = readIds();
     KnownBugs.expectFailure(
-        "late-upsert-revives-deleted-row", () -> assertThat(ids).containsExactly(2));
+        "late-upsert-revives-deleted-row",
+        "Expecting actual: \\[1, 2\\]",
+        () -> assertThat(ids).containsExactly(2));
   }
 
   @Test

@@ -364,6 +364,7 @@ class IcebergReaderTest {
 
     KnownBugs.expectFailure(
         "iceberg-generics-matches-imports-by-position",
+        "expected: 2 but was: 3",
         () -> assertThat(record.getField("a")).isEqualTo(2));
   }
 

@@ -433,7 +433,9 @@ class ErasureTest extends ScenarioTest {
     heldRequests.forEach(Runnable::run);
 
     KnownBugs.expectFailure(
-        "cleanup-late-upload-outlasts-deadline", () -> assertThat(listKeysWithSecret()).isEmpty());
+        "cleanup-late-upload-outlasts-deadline",
+        "Expecting empty but was: \\[\"data/[^\"]+\"\\]",
+        () -> assertThat(listKeysWithSecret()).isEmpty());
     loop.advanceTime(Duration.ofHours(25));
     runCleanup(CleanupOptions.DEFAULT);
     assertThat(listKeysWithSecret()).isEmpty();
