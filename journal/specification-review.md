@@ -19,7 +19,7 @@ other interfaces. Nothing ran against Amazon S3. The Iceberg REST catalog is not
 | S3 | The wrong region gives 301 or 400, with the right one in a header. A HEAD has no body. | The error was "HTTP 301". It now names the region. | `S3FailureTest` |
 | S3 | The workaround for MinIO's 412 also closed connections to Amazon S3. | A TLS handshake after each lost race. | None: it needs Amazon's host names. |
 | gRPC | A call inherits the deadline and cancellation of the thread's `Context`. | Inside an application's own gRPC handler, a cancelled request counted as a server failure. | `TableServerTest` |
-| Flink | A writer kept one lease for its whole life. | Cleanup deleted none of a running job's files, even after compaction or a delete. | `LeaseRotationTest` |
+| Flink | A writer kept one lease for its whole life. | Cleanup deleted none of a running job's files, even after compaction or a delete. | `LeaseTest.releasesLeasesOfARunningJobAfterTheRotationPeriod` |
 
 ## Read without finding a mismatch
 

@@ -1,0 +1,51 @@
+# Review of the changed tests
+
+This is a model-made review, by a model that wrote none of the changes under review. It read ae021e53, 2315ac0a, and the changes to existing tests
+from 7792c694 to cd40a03f. Nobody has reviewed its own changes to the tests. It ran no promise check and no seeded bug.
+
+## Fault tests and checkers
+
+| Change | Verdict |
+|---|---|
+| `KeyedHistoryRun` (ae021e53, 7d5f25f8) | Stricter. The first commit restored the first client's deadline in long runs only. The second requires an upsert of every served client in every run. |
+| `BackupTest.copyWithPause` (2315ac0a) | As strict. The assertions are the same, and a hedged write can no longer bypass the pause. |
+| `Conversions` (6ff8d182) | No weaker, since a missing file still needs an expired version, but **wrong, and repaired**. `ParquetFiles` throws the store's own exception, which had become `UNEXPECTED_ERROR`. A transaction that outlasted its lease and lost a file would have failed the check. `ConversionsTest` shows it. |
+| `DamagedBaselineTest` (72d700da) | A narrower promise. Its expected failure required a complete pass at once. Passes now fail until the drop has expired, and the test requires that the dropped table's files survive until then. |
+| `LeaseOpeningTest` and its seeded bugs (1d58a63a) | Stricter. One expected failure is an ordinary test, and two seeded bugs are new. |
+| `KnownBugs` (2eb4ca8b) | Stricter. An expected failure names its symptom. |
+
+## Other tests
+
+| Change | Verdict |
+|---|---|
+| Expected failures of the Flink and Kafka sinks, of Spark's shared batch settings and of `ConversionTest` | They required the right rows, and now require a refusal that writes or returns no wrong row. Each also tests valid work. |
+| `UndropTest.refusesItsStateAfterAPromotionThatLostABatch` (f0682dca) | Moved. Flink's `PromotionTest` requires that refusal. |
+| `IcebergLayoutTest` (7dfab742), `InputRowsTest` and `InputFileTest` (0d9cf178) | They follow intended changes of the product, with exact assertions. |
+| `DeltaTestSource` and `BucketTest` (91314f81) | They declare the source external, which a new refusal requires. No assertion changed. |
+
+## The gaps of the earlier audit
+
+| Gap | State |
+|---|---|
+| The deleted case of `BucketChecksTest`; a delete marker that outlives an upsert | Already repaired. |
+| Any refusal of a revert was legal | Already repaired: `JUSTIFIED_REFUSAL` checks the cause, and `PROGRESS` requires a revert. |
+| The pause of clients with their own sequencer; only long gaps between server faults | Already repaired. |
+| A direct drop of a table that no server tracks | `CleanupSchedulerTest` now has it. As the manual says, the catalog learns of the drop only when a daily pass expires a version. |
+| Expected failures that accept any symptom | The last nine now name theirs. |
+| Journal pages that name removed tests | One was left, and is corrected. Two reviews name removed tests as their subject. |
+| `docs/verification.md` | Its table of seeded bugs gives examples, and now says so. The catalog, promotion and exports are added. |
+| A revert with a sequence column | **Open.** The promise check runs none. |
+
+## Timing in new tests
+
+No new test was found to depend on a race. Copies of two cases of `DelayedGroupTest` passed on an overloaded machine: the one that extends a waiting group
+15 times, and the expected failure with 20 s of added delays. These tests fail if a process stalls for several seconds:
+
+| Test | Tolerated stall | Source of the limit |
+|---|---|---|
+| `SequencerTest.failsTheQueuedBatchesTogetherDuringAnOutage` | 3 s | The request timeout, which the test must exhaust |
+| `BackupTest.releasesItsPinDuringAnOutageOfTheReplica` | 5 s | The same |
+| `SignalTest` | 5 s | The client's wait for the release of its leases |
+| `SequencerBacklogTest.restartsTheTimeoutOfABatchWhileItsSequencerMakesProgress` | 8 s | Half of the request timeout |
+
+`BatchOverloadTest` also accepts a late ping's outcome, so on a saturated machine it can pass without reaching its case.
