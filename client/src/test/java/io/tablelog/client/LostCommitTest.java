@@ -3,17 +3,21 @@ package io.tablelog.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogHint;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Listings;
+import io.tablelog.core.runtime.Scheduler;
+import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.testing.ObjectText;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -89,6 +93,40 @@ class LostCommitTest extends DirectModeFixture {
               CleanupOptions.DEFAULT.withFullSweep(true).withRetention(Duration.ZERO));
 
       assertThat(findValue(exported.getObjectStore())).isEmpty();
+    }
+  }
+
+  @Test
+  void erasesTheObjectsOfCommitsThatAnIdleTableHasLost() {
+    AtomicReference<Duration> offset = new AtomicReference<>(Duration.ZERO);
+    InstantSource clock = () -> Instant.now().plus(offset.get());
+    Scheduler scheduler =
+        Reflection.newProxy(
+            Scheduler.class,
+            (proxy, method, arguments) ->
+                method.getName().equals("getWallTime")
+                    ? clock.instant()
+                    : method.invoke(SystemScheduler.getInstance(), arguments));
+    try (Catalog opened =
+        Catalog.builder()
+            .setObjectStore(new MemoryObjectStore(clock))
+            .setScheduler(scheduler)
+            .build()) {
+      Table idle = opened.createTable("idle", table.getDefinition());
+      commitFile(idle, "kept");
+      offset.set(Duration.ofDays(2));
+      idle.getObjectStore()
+          .putObject("data/9/0/0123456789abcdef.parquet", VALUE.getBytes(UTF_8))
+          .join();
+      CleanupOptions fullSweep = CleanupOptions.DEFAULT.withFullSweep(true);
+
+      offset.set(Duration.ofDays(8));
+      var unusedRetaining = idle.runCleanup(fullSweep);
+      assertThat(findValue(idle.getObjectStore())).hasSize(1);
+      offset.set(Duration.ofDays(10));
+      var unusedExpiring = idle.runCleanup(fullSweep);
+
+      assertThat(findValue(idle.getObjectStore())).isEmpty();
     }
   }
 

@@ -181,7 +181,7 @@ public final class Cleaner {
     return retention.thenCompose(
         retained -> {
           context.deleter().countExpiredLeases(expiry.join().size());
-          return sweepLostCommits()
+          return sweepLostCommits(policy)
               .thenCompose(
                   unused -> createEraser(policy).eraseValues(hasSweptFully, retained.getVersion()))
               .thenCompose(
@@ -192,10 +192,10 @@ public final class Cleaner {
         });
   }
 
-  private CompletableFuture<Void> sweepLostCommits() {
+  private CompletableFuture<Void> sweepLostCommits(RetentionPolicy policy) {
     return hasSweptFully
         ? LostCommitSweep.sweepLostCommits(
-            context, CleanupSnapshot.of(engine.findState().orElseThrow()))
+            context, CleanupSnapshot.of(engine.findState().orElseThrow()), policy)
         : completedFuture(null);
   }
 

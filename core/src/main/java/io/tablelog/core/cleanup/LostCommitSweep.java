@@ -31,7 +31,7 @@ import java.util.stream.Stream;
 record LostCommitSweep(CleanupContext context, Instant cutoff) {
   /** Must not run on a replica, whose copier stores objects before their log objects. */
   static CompletableFuture<Void> sweepLostCommits(
-      CleanupContext context, CleanupSnapshot snapshot) {
+      CleanupContext context, CleanupSnapshot snapshot, RetentionPolicy policy) {
     TableHeader header = snapshot.state().getHeader();
     if (snapshot.retention().getSequence() == 0 || !header.hasErasure()) {
       return completedFuture(null);
@@ -41,8 +41,13 @@ record LostCommitSweep(CleanupContext context, Instant cutoff) {
         .getLog()
         .readFile(snapshot.retention().getSequence())
         .thenApply(oldest -> Instant.ofEpochMilli(oldest.body().getTimestampMs()))
+        // The oldest retained version of an idle table does not advance.
         .thenCompose(
-            time -> new LostCommitSweep(context, time.plus(StoreClock.MAX_SKEW)).sweepAll(header));
+            time ->
+                policy
+                    .clock()
+                    .findPastTime(policy.schedule().retention(), time.plus(StoreClock.MAX_SKEW)))
+        .thenCompose(cutoff -> new LostCommitSweep(context, cutoff).sweepAll(header));
   }
 
   private CompletableFuture<Void> sweepAll(TableHeader header) {

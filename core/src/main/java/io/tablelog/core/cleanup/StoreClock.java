@@ -48,6 +48,13 @@ final class StoreClock {
     return context.engine().getStore().putObject(PROBE_KEY, new byte[0]);
   }
 
+  /** Returns the later of {@code minimum} and the time that is {@code age} ago by both clocks. */
+  CompletableFuture<Instant> findPastTime(Duration age, Instant minimum) {
+    return hasElapsed(minimum, context.scheduler().getWallTime(), age)
+        ? confirmedTime.get().thenApply(time -> Comparators.max(minimum, time.minus(age)))
+        : completedFuture(minimum);
+  }
+
   /** Returns whether the object's modification time is at least {@code age} ago. */
   CompletableFuture<Boolean> isOld(long sequence, Duration age) {
     return compareAge(sequence, 1, age, this::readStoreTime);
