@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.kafka.connect.data.Struct;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,9 @@ final class RecordKeys {
   /** A JSON object or string, or a struct that StringConverter has formatted. */
   private static final Pattern SERIALIZED_TEXT =
       Pattern.compile("\\{\\s*\".*}\\s*|\".*\"|Struct\\{.*}", Pattern.DOTALL);
+
+  private static final String STRUCT_PREFIX = "Struct{";
+  private static final Pattern STRUCT_MEMBER = Pattern.compile("(?:^|,)([^,=]+)=");
 
   /** Debezium's ByLogicalTableRouter adds the name of the source table to the key. */
   private static final String SOURCE_TABLE_FIELD = "__dbz__physicalTableIdentifier";
@@ -37,7 +41,7 @@ final class RecordKeys {
     if (key == null) {
       return false;
     }
-    Object parsed = mayBeSerialized(key) ? parseKey(key) : key;
+    Object parsed = parseKey(key);
     if (parsed instanceof Struct || parsed instanceof Map) {
       return ConnectValues.listMembers(parsed).keySet().stream()
           .allMatch(
@@ -53,9 +57,19 @@ final class RecordKeys {
                 Objects.deepEquals(value, key) || String.valueOf(value).equals(parsed.toString()));
   }
 
+  /** Returns a map of the members of a serialized struct, and text for other bytes. */
   private static Object parseKey(Object key) {
-    return JsonPart.parseBytes(key instanceof String text ? text.getBytes(UTF_8) : (byte[]) key)
-        .map(JsonPart::payload)
-        .orElse(key);
+    Object decoded = key instanceof byte[] bytes ? new String(bytes, UTF_8) : key;
+    if (!(decoded instanceof String text) || !mayBeSerialized(text)) {
+      return decoded;
+    }
+    if (text.startsWith(STRUCT_PREFIX)) {
+      // A value that resembles another member can only cause a refusal.
+      return STRUCT_MEMBER
+          .matcher(text.substring(STRUCT_PREFIX.length()))
+          .results()
+          .collect(Collectors.toMap(member -> member.group(1), member -> "", String::concat));
+    }
+    return JsonPart.parseBytes(text.getBytes(UTF_8)).map(JsonPart::payload).orElse(text);
   }
 }

@@ -1,5 +1,6 @@
 package io.tablelog.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,7 +19,14 @@ class RecordKeyTest extends SinkFixture {
   private static final Map<String, Object> ROW = Map.of("id", "a", "number", 7);
 
   static Stream<Object> streamOtherKeys() {
-    return Stream.of(Map.of("number", 7), ROW, 7, "{\"number\":7}", null);
+    return Stream.of(
+        Map.of("number", 7),
+        ROW,
+        7,
+        "{\"number\":7}",
+        "Struct{id=a,number=7}",
+        "7".getBytes(UTF_8),
+        null);
   }
 
   static Stream<Object> streamTableKeys() {
@@ -26,6 +34,8 @@ class RecordKeyTest extends SinkFixture {
         Map.of("id", "a"),
         Map.of("id", "a", "__dbz__physicalTableIdentifier", "shop.public.users"),
         "a",
+        "a".getBytes(UTF_8),
+        "Struct{id=a}",
         "{\"id\":\"a\"}",
         "{\"schema\":{\"type\":\"struct\"},\"payload\":{\"id\":\"a\"}}");
   }
