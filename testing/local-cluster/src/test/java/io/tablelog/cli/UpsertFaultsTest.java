@@ -69,6 +69,8 @@ class UpsertFaultsTest {
   void killProcesses() throws IOException {
     Arrays.stream(writers)
         .filter(Objects::nonNull)
+        // After the exit, onExit() would wait for an unrelated process that reuses the id.
+        .filter(Process::isAlive)
         .forEach(writer -> writer.destroyForcibly().onExit().join());
     pausedSequencers.forEach(ProcessHandle::destroyForcibly);
     cluster.close();
