@@ -1,7 +1,7 @@
 # Review of the changed tests
 
 This is a model-made review, by a model that wrote none of the changes under review. It read ae021e53, 2315ac0a, and the changes to existing tests
-from 7792c694 to cd40a03f. Nobody has reviewed its own changes to the tests. It ran no promise check and no seeded bug.
+from 7792c694 to 20ead460. Nobody has reviewed its own changes to the tests. It ran no promise check and no seeded bug.
 
 ## Fault tests and checkers
 
@@ -12,6 +12,7 @@ from 7792c694 to cd40a03f. Nobody has reviewed its own changes to the tests. It 
 | `Conversions` (6ff8d182) | No weaker, since a missing file still needs an expired version, but **wrong, and repaired**. `ParquetFiles` throws the store's own exception, which had become `UNEXPECTED_ERROR`. A transaction that outlasted its lease and lost a file would have failed the check. `ConversionsTest` shows it. |
 | `DamagedBaselineTest` (72d700da) | A narrower promise. Its expected failure required a complete pass at once. Passes now fail until the drop has expired, and the test requires that the dropped table's files survive until then. |
 | `LeaseOpeningTest` and its seeded bugs (1d58a63a) | Stricter. One expected failure is an ordinary test, and two seeded bugs are new. |
+| `ChildProcess` (7d5f25f8), `UpsertFaultsTest` (bf46803c) | As strict. Only the teardown changed. |
 | `KnownBugs` (2eb4ca8b) | Stricter. An expected failure names its symptom. |
 
 ## Other tests
