@@ -38,9 +38,4 @@ public final class KnownBugs {
             + bugName
             + " did not show. If it is fixed, make this an ordinary test, and remove the bug from the README");
   }
-
-  /** Accepts every symptom. Each caller is to name its own. */
-  public static void expectFailure(String bugName, Check check) throws Exception {
-    expectFailure(bugName, "", check);
-  }
 }
