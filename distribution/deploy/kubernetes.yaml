@@ -61,7 +61,7 @@ spec:
     spec:
       serviceAccountName: tablelog
       enableServiceLinks: false
-      terminationGracePeriodSeconds: 45
+      terminationGracePeriodSeconds: 75
       securityContext:
         runAsNonRoot: true
         fsGroup: 10001
