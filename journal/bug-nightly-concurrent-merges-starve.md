@@ -19,7 +19,7 @@ With ordered turns the script passed once, in 121 s, and then failed four times 
 
 - **Cause:** Each statement read every appended file itself, so eight needed 240 requests a second, of a process that could send about 70. And over 250 files, however small, went to Spark's tasks.
   Each of a round's 16 tasks waits for its vectors, reads and uploads in turn, so eight rounds of 1,300 files took 40 s in 16 slots, and met 1,200 new files. The driver takes 7 s for them.
-- **Fix:** `SharedFileCache` gives the statements of a process one read of each small file. `FileChange.getDriverWeight` lets the driver take 4,000 small files.
+- **Fix:** `SharedFileCache` gives the statements of a process one read of each small file. `FileChange.getDriverWeight` lets the driver take 4,000 small files, also in the join of a source that reads its target.
 - **Failed attempt:** With the cache alone, five of eight committed in 150 s, the first after 93 s.
 - **Cost:** The cache takes up to a 32nd of the heap while statements run. Appends wait for each merge's last round, as before.
 - **Test:** `SmallFileBacklogTest`.

@@ -50,3 +50,5 @@ No new test was found to depend on a race. Copies of two cases of `DelayedGroupT
 | `SequencerBacklogTest.restartsTheTimeoutOfABatchWhileItsSequencerMakesProgress` | 8 s | Half of the request timeout |
 
 `BatchOverloadTest` also accepts a late ping's outcome, so on a saturated machine it can pass without reaching its case.
+
+**Changed after that review.** `RowChangeJobTest.takesNoTurnAgainstGroupsBeforeItHasLostAHold` required four rounds, and failed with three on a saturated machine. A round of over 300 ms rightly gets a long hold, so it now requires three. Its check that no turn is taken is unchanged.

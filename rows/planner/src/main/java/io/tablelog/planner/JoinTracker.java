@@ -72,7 +72,7 @@ final class JoinTracker implements ReadTracker, AutoCloseable {
   @CanIgnoreReturnValue
   RoaringBitmap updateCounts() {
     RoaringBitmap recounted = new RoaringBitmap();
-    if (backlog.getWeight() > execution.getMaxDriverWeight()) {
+    if (backlog.getDriverWeight() > execution.getMaxDriverWeight()) {
       transaction.releaseHold();
       SerializableSupplier<StatementPlan> sharedPlan = execution.broadcastValue(plan);
       var assignments =

@@ -309,7 +309,8 @@ class RowChangeJobTest {
 
     JobResult result = job.commitWithoutBatchId();
 
-    assertThat(result.roundCount()).isGreaterThan(3);
+    // A second round of over 300 ms asks for a long hold, which the table grants for many files.
+    assertThat(result.roundCount()).isGreaterThanOrEqualTo(3);
     table.checkSerialResult(merge, result.version());
   }
 

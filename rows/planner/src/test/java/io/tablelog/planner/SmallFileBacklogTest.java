@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
@@ -46,6 +47,20 @@ class SmallFileBacklogTest {
 
     assertThat(taskDescriptions).containsOnly("Reading the source");
     table.checkSerialResult(FIRST_MERGE, result.version());
+  }
+
+  @Test
+  void joinsHundredsOfSmallFilesWithoutTasks() {
+    appendFiles(1);
+    TargetQuery query =
+        new TargetQuery(TargetQuery.JoinKind.SEMI, FIRST_MERGE, /* columnName= */ null, false, 0);
+
+    var unused =
+        commitStatement(
+            runAfterFirstRound(() -> appendFiles(300)),
+            createStatement -> query.prepareStatement(FIRST_MERGE, ROWS, createStatement));
+
+    assertThat(taskDescriptions).containsOnly("Reading the source");
   }
 
   @Test
@@ -101,6 +116,12 @@ class SmallFileBacklogTest {
   }
 
   private JobResult commitMerge(Merge merge, IntConsumer roundListener) {
+    return commitStatement(roundListener, createStatement -> createStatement.apply(merge));
+  }
+
+  private JobResult commitStatement(
+      IntConsumer roundListener,
+      Function<Function<Merge, MergeStatement>, MergeStatement> prepareStatement) {
     Execution delegate = new SerializingExecution(2, 1 << 20, 16 << 20);
     Execution execution =
         Reflection.newProxy(
@@ -116,11 +137,13 @@ class SmallFileBacklogTest {
             "merge",
             RedoPolicy.DEFAULT,
             transaction ->
-                new MergeStatement(
-                    table.createEngine(merge, -1, Integer.MAX_VALUE, false),
-                    execution,
-                    Predicates.alwaysFalse(),
-                    roundListener))
+                prepareStatement.apply(
+                    merge ->
+                        new MergeStatement(
+                            table.createEngine(merge, -1, Integer.MAX_VALUE, false),
+                            execution,
+                            Predicates.alwaysFalse(),
+                            roundListener)))
         .commitWithoutBatchId();
   }
 
