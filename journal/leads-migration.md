@@ -15,7 +15,7 @@ These model-made leads of 0b923a3e needed no new fix. "By reading" means that no
 | Equality deletes on a nested field fail with a `ClassCastException` | Not examined. The table is refused either way. |
 | pyiceberg appends a null map of structs as an empty one | Its writer's defect: pyiceberg 0.11.1 stores an empty map and list in its own table's file too. The manual lists it. |
 | `lookup` cannot parse a year before 1 | Reproduced, as a refusal of the text parser that all input shares. Not fixed. |
-| Spark's raw exceptions for an overflowing `truncate` or `hour` partition | Not examined. The write fails either way. |
+| Spark's raw exceptions for an overflowing `truncate` or `hour` partition | Already fixed, by reading: `PartitioningTest.namesAPartitionValueThatIsOutOfRange` has both cases. |
 | An upload differs from its manifest; a transaction's first manifest list; checksum files; an undone epoch; a switch of sinks; a promotion that outlives a drop | Already fixed; each has a journal file. |
 | A plan without a snapshot after a rename; plan tasks across a swap | Already fixed. |
 | An appended NaN makes a large table uninspected; two-level lists beyond the sample | Already fixed, by reading: appends rewrite such files, and every footer of a table with lists is read. |

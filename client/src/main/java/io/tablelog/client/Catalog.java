@@ -271,7 +271,7 @@ public final class Catalog implements AutoCloseable {
   public CleanupResult cleanupTable(String name, CleanupOptions options) {
     try (ExternalStores stores = new ExternalStores(environment)) {
       return Blocking.awaitResult(
-          catalog.cleanupTable(getEngine(resolveDirectory(name)), options, stores::deleteFiles));
+          catalog.cleanupTable(getEngine(resolveDirectory(name)), options, stores));
     }
   }
 

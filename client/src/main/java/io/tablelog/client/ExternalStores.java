@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
+import io.tablelog.core.cleanup.AdoptedFiles;
 import io.tablelog.core.cleanup.UnlistedSourceFiles;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.runtime.HedgingObjectStore;
@@ -29,7 +30,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Opens the stores of absolute locations on demand, one for each bucket. Thread-safe. */
-public final class ExternalStores implements AutoCloseable {
+public final class ExternalStores implements AdoptedFiles, AutoCloseable {
   private static final Pattern ABSOLUTE_PATH =
       Pattern.compile("(/|s3://[^/]+/)(.+)", Pattern.DOTALL);
 
@@ -108,8 +109,8 @@ public final class ExternalStores implements AutoCloseable {
     }
   }
 
-  /** Opens {@code location}, which has no trailing slash, and may be a whole bucket. */
-  UnlistedSourceFiles.Directory getDirectory(String location) {
+  @Override
+  public UnlistedSourceFiles.Directory getDirectory(String location) {
     String child = location + "/_";
     String key = getKey(child);
     return new UnlistedSourceFiles.Directory(getStore(child), key.substring(0, key.length() - 1));
@@ -119,6 +120,7 @@ public final class ExternalStores implements AutoCloseable {
    * Deletes the files at the absolute {@code locations}, and ignores absent ones. Hadoop's checksum
    * of a local file goes with it, because it would keep a partition's directory.
    */
+  @Override
   public CompletableFuture<Void> deleteFiles(List<String> locations) {
     List<String> checksums =
         locations.stream()

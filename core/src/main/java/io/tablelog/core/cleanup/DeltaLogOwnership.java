@@ -1,6 +1,5 @@
 package io.tablelog.core.cleanup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.cleanup.UnlistedSourceFiles.Directory;
@@ -9,7 +8,6 @@ import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.state.MigrationSources;
-import io.tablelog.core.state.TableIds;
 import io.tablelog.storage.StorageException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +27,7 @@ public final class DeltaLogOwnership {
         .thenCompose(
             isOwner ->
                 isOwner
-                    ? readText(root, MigrationSources.getFenceKey(source))
+                    ? root.readText(MigrationSources.getFenceKey(source))
                         .thenApply(commit -> commit.startsWith(MigrationSources.DELTA_FENCE_PREFIX))
                     : completedFuture(false));
   }
@@ -80,36 +78,47 @@ public final class DeltaLogOwnership {
       MigrationSource source, Directory root) {
     String fenceKey = MigrationSources.getFenceKey(source);
     String nextKey = MigrationSources.getCommitKey(source.getSnapshotId() + 2);
-    return readText(root, fenceKey)
-        .thenCombine(
-            readText(root, nextKey),
-            (fence, next) ->
-                !fence.isEmpty() && !fence.startsWith(MigrationSources.DELTA_FENCE_PREFIX)
-                    ? Optional.of(fenceKey)
-                    : Optional.of(nextKey).filter(key -> !next.isEmpty()));
+    CompletableFuture<Optional<String>> followingKey =
+        root.readText(nextKey)
+            .thenApply(next -> Optional.of(nextKey).filter(key -> !next.isEmpty()));
+    return root.readText(fenceKey)
+        .thenCompose(
+            fence ->
+                fence.startsWith(MigrationSources.DELTA_FENCE_PREFIX)
+                    ? followingKey
+                    : hasAdoptedHistory(source, root)
+                        .thenCombine(
+                            fence.isEmpty() ? followingKey : completedFuture(Optional.of(fenceKey)),
+                            (isSameTable, found) -> found.filter(key -> isSameTable)));
+  }
+
+  /**
+   * Returns whether the commits below the fence's version show the adopted table, since the marker
+   * outlives a deleted log. The adopted commit shows it if it is unchanged or a purge has emptied
+   * it. Release 0.2.0 recorded no ETag, but the first commit has the table's id.
+   */
+  private static CompletableFuture<Boolean> hasAdoptedHistory(
+      MigrationSource source, Directory root) {
+    return root.store()
+        .getObject(root.prefix() + MigrationSources.getCommitKey(source.getSnapshotId()))
+        .thenCompose(
+            adopted ->
+                adopted
+                        .filter(
+                            commit ->
+                                commit.bytes().length == 0
+                                    || commit.etag().equals(source.getCommitEtag()))
+                        .isPresent()
+                    ? completedFuture(true)
+                    : root.readText(MigrationSources.getCommitKey(0))
+                        .thenApply(first -> first.contains('"' + source.getTableId() + '"')));
   }
 
   private static CompletableFuture<Boolean> isOwnLog(
       TableEngine engine, TableHeader header, MigrationSource source, Directory root) {
-    if (source.getFormat() != MigrationSource.Format.DELTA) {
-      return completedFuture(false);
-    }
-    return engine
-        .getLog()
-        .readFile(1)
-        .thenApply(
-            first ->
-                TableIds.formatId(
-                    first.body().getAttemptId(), header.getPromotionId(), source.getIncarnation()))
-        .thenCombine(
-            readText(root, MigrationSources.OWNER_MARKER_NAME),
-            (tableId, marker) -> marker.endsWith(MigrationSources.formatOwnerSuffix(tableId)));
-  }
-
-  /** The result is empty if {@code key} is absent. */
-  private static CompletableFuture<String> readText(Directory root, String key) {
-    return root.store()
-        .getObject(root.prefix() + key)
-        .thenApply(object -> object.map(stored -> new String(stored.bytes(), UTF_8)).orElse(""));
+    return source.getFormat() == MigrationSource.Format.DELTA
+        ? RootOwnership.readMarker(engine, header, source, root)
+            .thenApply(RootOwnership.THIS_TABLE::equals)
+        : completedFuture(false);
   }
 }

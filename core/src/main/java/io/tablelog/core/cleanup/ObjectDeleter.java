@@ -1,8 +1,16 @@
 package io.tablelog.core.cleanup;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import io.tablelog.core.engine.TableEngine;
+import io.tablelog.core.file.FileOwnership;
 import io.tablelog.core.file.Upload;
+import io.tablelog.core.format.MigrationSource;
+import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.state.MigrationSources;
 import io.tablelog.core.state.StagedObject;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectKeys;
@@ -16,6 +24,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Deletes and counts the garbage of one pass. In a dry run it only counts. Thread-safe. */
 final class ObjectDeleter {
@@ -25,6 +35,7 @@ final class ObjectDeleter {
     CHECKPOINT_PART
   }
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(ObjectDeleter.class);
   private static final int KEYS_PER_REQUEST = 1000;
 
   /** A unique id, an optional allocator tag, and any extension. */
@@ -64,14 +75,60 @@ final class ObjectDeleter {
   }
 
   /** Deletes files that the table owns, each of which is leased or adopted. */
-  CompletableFuture<Void> deleteRemovedFiles(Map<String, Long> byteCountsByPath) {
+  CompletableFuture<Void> deleteRemovedFiles(
+      TableEngine engine, Map<String, Long> byteCountsByPath) {
     Map<String, Long> leased = new LinkedHashMap<>();
     Map<String, Long> adopted = new LinkedHashMap<>();
     byteCountsByPath.forEach(
         (path, size) -> (Upload.parseKey(path).isPresent() ? leased : adopted).put(path, size));
     return deleteObjects(Kind.REMOVED_FILE, leased)
         .thenCompose(
-            unused -> deleteInBatches(Kind.REMOVED_FILE, adopted, adoptedFiles::deleteFiles));
+            unused ->
+                adopted.isEmpty()
+                    ? completedFuture(null)
+                    : engine
+                        .confirmHead()
+                        .thenCompose(
+                            head ->
+                                CleanupContext.runInOrder(
+                                    head.getHeader().getSourcesList().stream()
+                                        .filter(FileOwnership::ownsRoot)
+                                        .toList(),
+                                    source ->
+                                        deleteAdoptedFiles(
+                                            engine, head.getHeader(), source, adopted))));
+  }
+
+  /**
+   * Deletes the files under the root of {@code source}, and removes them from {@code
+   * byteCountsByPath}. Without this table's marker, the source or another table may use them again.
+   */
+  private CompletableFuture<Void> deleteAdoptedFiles(
+      TableEngine engine,
+      TableHeader header,
+      MigrationSource source,
+      Map<String, Long> byteCountsByPath) {
+    Map<String, Long> files =
+        Maps.filterKeys(byteCountsByPath, path -> path.startsWith(source.getRoot() + "/"));
+    if (files.isEmpty()) {
+      return completedFuture(null);
+    }
+    return RootOwnership.readMarker(
+            engine, header, source, adoptedFiles.getDirectory(source.getRoot()))
+        .thenCompose(
+            ownership -> {
+              if (ownership != RootOwnership.THIS_TABLE) {
+                LOGGER.warn(
+                    "Cleanup of table {} keeps {} removed files under {}, whose {} is absent or names another table",
+                    engine.getName(),
+                    files.size(),
+                    source.getRoot(),
+                    MigrationSources.OWNER_MARKER_NAME);
+                return completedFuture(null);
+              }
+              return deleteInBatches(Kind.REMOVED_FILE, files, adoptedFiles::deleteFiles)
+                  .thenRun(files::clear);
+            });
   }
 
   CompletableFuture<Void> deleteObjects(Kind kind, Map<String, Long> byteCountsByKey) {

@@ -58,7 +58,7 @@ final class StepDeletions {
     long startNanos = getNanoTime();
     return context
         .deleter()
-        .deleteRemovedFiles(byteCountsByKey)
+        .deleteRemovedFiles(context.engine(), byteCountsByKey)
         .thenCompose(unused -> through.equals(end) ? completedFuture(false) : isRecorded(through))
         .thenAccept(
             isOvertaken ->

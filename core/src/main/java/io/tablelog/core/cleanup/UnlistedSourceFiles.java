@@ -1,5 +1,6 @@
 package io.tablelog.core.cleanup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
@@ -20,6 +21,7 @@ import io.tablelog.core.state.MigrationSources;
 import io.tablelog.core.state.TableState;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -41,7 +43,14 @@ public final class UnlistedSourceFiles {
   private static final Pattern CHECKSUM_KEY = Pattern.compile("(.*/)?\\.[^/]*\\.crc");
 
   /** The objects whose keys in {@code store} start with {@code prefix}. */
-  public record Directory(ObjectStore store, String prefix) {}
+  public record Directory(ObjectStore store, String prefix) {
+    /** The result is empty if {@code key}, which is relative to the prefix, is absent. */
+    CompletableFuture<String> readText(String key) {
+      return store
+          .getObject(prefix + key)
+          .thenApply(object -> object.map(stored -> new String(stored.bytes(), UTF_8)).orElse(""));
+    }
+  }
 
   private final TableEngine engine;
   private final TableState head;
@@ -61,7 +70,7 @@ public final class UnlistedSourceFiles {
 
   /**
    * Passes each such object's location to {@code visitor}, one at a time. It omits a source's fence
-   * and owner marker, and a warehouse under the root.
+   * and owner marker, a warehouse under the root, and a directory that another table has adopted.
    *
    * @param resolveLinks gives all locations of one file the same spelling
    * @param commitVisitor gets the Delta commit files instead, which must be emptied and not
@@ -88,27 +97,71 @@ public final class UnlistedSourceFiles {
                           hashes ->
                               CleanupContext.runInOrder(
                                   sources,
-                                  source -> {
-                                    Directory root = openRoot.apply(source.getRoot());
-                                    return DeltaLogOwnership.hasFencedLog(
-                                            engine, head.getHeader(), source, root)
-                                        .thenCompose(
-                                            hasFencedLog ->
-                                                search.visitRoot(
-                                                    source,
-                                                    root,
-                                                    warehouseLocation,
-                                                    hashes,
-                                                    location ->
-                                                        (hasFencedLog
-                                                                    && MigrationSources
-                                                                        .isCommitFile(
-                                                                            source, location)
-                                                                ? commitVisitor
-                                                                : visitor)
-                                                            .accept(location)));
-                                  }));
+                                  source ->
+                                      search.searchRoot(
+                                          source,
+                                          openRoot.apply(source.getRoot()),
+                                          warehouseLocation,
+                                          hashes,
+                                          visitor,
+                                          commitVisitor)));
             });
+  }
+
+  private CompletableFuture<Void> searchRoot(
+      MigrationSource source,
+      Directory root,
+      String warehouseLocation,
+      long[] hashes,
+      Consumer<String> visitor,
+      Consumer<String> commitVisitor) {
+    return RootOwnership.readMarker(engine, head.getHeader(), source, root)
+        .thenCompose(
+            ownership ->
+                ownership == RootOwnership.OTHER_TABLE
+                    ? completedFuture(null)
+                    : DeltaLogOwnership.hasFencedLog(engine, head.getHeader(), source, root)
+                        .thenCompose(
+                            hasFencedLog ->
+                                listNestedRoots(root)
+                                    .thenCompose(
+                                        nestedRoots ->
+                                            visitRoot(
+                                                source,
+                                                root,
+                                                nestedRoots,
+                                                warehouseLocation,
+                                                hashes,
+                                                location ->
+                                                    (hasFencedLog
+                                                                && MigrationSources.isCommitFile(
+                                                                    source, location)
+                                                            ? commitVisitor
+                                                            : visitor)
+                                                        .accept(location)))));
+  }
+
+  /**
+   * Returns the key prefixes of the subdirectories that have an owner marker. That takes a listing
+   * of its own, because a directory's files can precede its marker.
+   */
+  private static CompletableFuture<List<String>> listNestedRoots(Directory root) {
+    List<String> prefixes = new ArrayList<>();
+    String markerKey = root.prefix() + MigrationSources.OWNER_MARKER_NAME;
+    return Listings.visitRange(
+            root.store(),
+            root.prefix(),
+            "",
+            null,
+            objects ->
+                objects.stream()
+                    .map(ObjectInfo::key)
+                    .filter(
+                        key ->
+                            key.endsWith("/" + MigrationSources.OWNER_MARKER_NAME)
+                                && !key.equals(markerKey))
+                    .forEach(key -> prefixes.add(getDirectory(key) + "/")))
+        .thenApply(unused -> prefixes);
   }
 
   /** Returns the last adopted source of each root. */
@@ -123,6 +176,7 @@ public final class UnlistedSourceFiles {
   private CompletableFuture<Void> visitRoot(
       MigrationSource source,
       Directory directory,
+      List<String> nestedRoots,
       String warehouseLocation,
       long[] listedHashes,
       Consumer<String> visitor) {
@@ -140,6 +194,7 @@ public final class UnlistedSourceFiles {
             boolean hasContent =
                 object.byteCount() > 0 && !CHECKSUM_KEY.matcher(object.key()).matches();
             if ((hasContent || namesUnlistedPartition(location, rootPrefix, listedHashes))
+                && nestedRoots.stream().noneMatch(object.key()::startsWith)
                 && !guardLocations.contains(location)
                 && !MigrationSources.isFenceMetadata(source, location)
                 && !(containsWarehouse && location.startsWith(warehouseLocation))

@@ -38,11 +38,17 @@ final class DeltaTestSource extends TestSource {
               "writerFeatures",
               List.of("deletionVectors", "columnMapping")));
   private final Map<String, Map<String, Object>> transactions = new HashMap<>();
+  private final String tableId;
   private Map<String, Object> metadata;
   private long version = -1;
 
   DeltaTestSource(Path root) throws IOException {
+    this(root, "table-id");
+  }
+
+  DeltaTestSource(Path root, String tableId) throws IOException {
     super(root);
+    this.tableId = tableId;
     Files.createDirectories(root.resolve("_delta_log"));
     setMetadata(columns, List.of("part"), Map.of());
   }
@@ -64,7 +70,7 @@ final class DeltaTestSource extends TestSource {
             "metaData",
             Map.of(
                 "id",
-                "table-id",
+                tableId,
                 "format",
                 Map.of("provider", "parquet", "options", Map.of()),
                 "schemaString",

@@ -116,6 +116,14 @@ abstract class MigrationTestBase {
     }
   }
 
+  /** Creates the owner marker and commits the adoption as release 0.2.0 did, without a fence. */
+  void commitEarlierAdoption(TestSource source) throws IOException {
+    Files.writeString(
+        source.root.resolve("_tablelog_owner"),
+        "location=%s id=%s\n".formatted(loadTable().getLocation(), loadTable().getId()));
+    commitEarlierStep(MigrationSource.Phase.ADOPTED, List.of(), List.of());
+  }
+
   void importFiles(Table table, Path location, ImportMode mode) {
     try (FileStores stores = new FileStores(Map.of())) {
       var inspector =

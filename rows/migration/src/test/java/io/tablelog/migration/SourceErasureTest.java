@@ -9,7 +9,6 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.tablelog.client.SourceErasure;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.expression.Predicates;
-import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.maintenance.PurgeResult;
 import io.tablelog.migration.TestSource.ModelFile;
@@ -138,9 +137,67 @@ class SourceErasureTest extends MigrationTestBase {
 
       SourceErasure.eraseCommitFiles(catalog, NAME, unlisted::add);
 
-      assertThat(unlisted).contains(commit.toString());
+      if (markerState.equals("otherTable")) {
+        assertThat(unlisted).isEmpty();
+      } else {
+        assertThat(unlisted).contains(commit.toString());
+      }
       assertThat(commit).hasContent(content);
     }
+  }
+
+  @Test
+  void namesNoFileOfAnotherAdoptedTableUnderTheRoot() throws IOException {
+    TestSource source = createSource("delta");
+    try (TestSource nested = TestSource.createSource("delta", source.root.resolve("nested"))) {
+      nested.appendFile(1);
+      // This key precedes the marker in a listing.
+      Files.writeString(nested.root.resolve("0.bin"), "rows");
+      var unusedMigration =
+          Migration.migrateTable(catalog, "other", nested.getLocation(), nested.createOptions());
+      var unusedAdoption = Migration.adoptTable(catalog, "other", nested.createOptions());
+    }
+    Path sibling = Files.writeString(source.root.resolve("nested.parquet"), "rows");
+    migrateSource(source);
+    adoptSource(source);
+
+    assertThat(listSourceFiles()).containsExactly(sibling);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"own", "absent", "otherTable"})
+  void deletesAdoptedFilesOnlyUnderItsOwnMarker(String markerState) throws IOException {
+    DeltaTestSource source = (DeltaTestSource) createSource("delta");
+    Path removed = source.appendFile(1).path();
+    Path dropped = source.appendFile(2).path();
+    migrateSource(source);
+    adoptSource(source);
+    deletePartition(1);
+    catalog.dropTable(NAME);
+    if (!markerState.equals("own")) {
+      Files.delete(source.getCommitPath(source.getVersion() + 1));
+      Files.delete(source.root.resolve("_tablelog_owner"));
+    }
+    if (markerState.equals("otherTable")) {
+      var unusedMigration =
+          Migration.migrateTable(catalog, "other", source.getLocation(), source.createOptions());
+      var unusedAdoption = Migration.adoptTable(catalog, "other", source.createOptions());
+    }
+
+    var unusedResult = catalog.cleanupTable(NAME, ERASURE);
+
+    assertThat(List.of(removed, dropped))
+        .allMatch(path -> Files.exists(path) != markerState.equals("own"));
+    assertThat(listSourceFiles())
+        .hasSameElementsAs(
+            markerState.equals("absent")
+                ? List.of(
+                    removed,
+                    dropped,
+                    source.getCommitPath(0),
+                    source.getCommitPath(1),
+                    source.getCommitPath(2))
+                : List.of());
   }
 
   @Test
@@ -189,7 +246,7 @@ class SourceErasureTest extends MigrationTestBase {
     source.appendQuery("SELECT 'kept' AS a, NULL::TEXT AS _change_type", Map.of(), "{}");
     migrateSource(source);
     if (isEarlierRelease) {
-      commitEarlierStep(MigrationSource.Phase.ADOPTED, List.of(), List.of());
+      commitEarlierAdoption(source);
     } else {
       adoptSource(source);
     }

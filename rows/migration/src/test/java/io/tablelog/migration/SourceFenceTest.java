@@ -313,6 +313,52 @@ class SourceFenceTest extends MigrationTestBase {
     assertThat(loadTable().verifyTable().problems()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"expired", "purged", "earlierRelease"})
+  void reportsAReplacedFenceInAnIncompleteLog(String logState) throws Exception {
+    DeltaTestSource source = (DeltaTestSource) createSource("delta");
+    source.appendFile(1);
+    if (logState.equals("expired")) {
+      source.expireHistory();
+    }
+    migrateSource(source);
+    if (logState.equals("earlierRelease")) {
+      commitEarlierAdoption(source);
+    } else {
+      adoptSource(source);
+    }
+    if (logState.equals("purged")) {
+      purgeTable();
+    }
+    Path commit = Files.writeString(source.getCommitPath(source.getVersion() + 1), "{}");
+
+    assertThat(loadTable().verifyTable().problems())
+        .singleElement()
+        .asString()
+        .contains(commit.toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresALaterTableBesideTheOwnerMarker(boolean expiresHistory) throws IOException {
+    TestSource source = createSource("delta");
+    source.appendFile(1);
+    migrateSource(source);
+    adoptSource(source);
+    MoreFiles.deleteRecursively(
+        source.root.resolve("_delta_log"), RecursiveDeleteOption.ALLOW_INSECURE);
+    try (DeltaTestSource later = new DeltaTestSource(source.root, "later-id")) {
+      later.commitActions(List.of(Map.of("commitInfo", Map.of())));
+      later.changeDefinition();
+      if (expiresHistory) {
+        later.expireHistory();
+      }
+    }
+
+    assertThat(loadTable().verifyTable().problems()).isEmpty();
+    assertThat(adoptSource(source).duplicate()).isTrue();
+  }
+
   @Test
   void ignoresTheCommitsOfALaterTableAtTheSameRoot() throws IOException {
     TestSource source = createSource("delta");

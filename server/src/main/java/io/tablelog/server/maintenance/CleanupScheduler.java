@@ -327,7 +327,7 @@ public final class CleanupScheduler implements AutoCloseable {
                         scheduler,
                         applied,
                         StepLimits.DEFAULT,
-                        externalStores::deleteFiles))
+                        externalStores))
             .thenApply(CleanupResult::countDeletedObjects);
     // The backlog matters most while passes fail.
     return deletedCount
