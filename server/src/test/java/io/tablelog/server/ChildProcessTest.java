@@ -61,6 +61,31 @@ class ChildProcessTest extends ServerFixture {
   }
 
   @Test
+  void refusesBatchesWithoutBlockingWhileItsSequencerExits(@TempDir Path directory)
+      throws Exception {
+    String script =
+        "cd \"$0\"; trap 'touch stopping' TERM; echo '"
+            + ChildSequencer.ADDRESS_PREFIX
+            + "127.0.0.1:1'; until [ -e done ]; do sleep 0.05; done; touch released";
+    ChildSequencer sequencer =
+        closeLater(
+            new ChildSequencer(
+                () -> new ProcessBuilder("sh", "-c", script, directory.toString()),
+                "warehouse",
+                SystemScheduler.getInstance()));
+    assertThat(sequencer.connectSequencer().get()).isNotNull();
+    CompletableFuture<Void> closure = CompletableFuture.runAsync(sequencer::close);
+    waitUntil(() -> Files.exists(directory.resolve("stopping")));
+
+    // If this call blocks until close() returns, the child is killed before it creates "released".
+    assertThat(sequencer.connectSequencer()).isCompletedExceptionally();
+    Files.createFile(directory.resolve("done"));
+    closure.get();
+
+    assertThat(directory.resolve("released")).exists();
+  }
+
+  @Test
   void servesItsWorkerUntilThatHasExited(@TempDir Path directory) throws Exception {
     String script =
         "cd \"$0\"; echo $$ >started; cat >/dev/null; touch stopping; until [ -e done ]; do sleep 0.05; done";

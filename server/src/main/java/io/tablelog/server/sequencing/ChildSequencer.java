@@ -106,13 +106,18 @@ public final class ChildSequencer implements SequencerEndpoint {
 
   /** Tells the child to release its leases and exit, and kills it only if it seems hung. */
   @Override
-  public synchronized void close() {
-    executor.shutdownNow();
-    if (process != null) {
-      process.toHandle().destroy();
-      process
+  public void close() {
+    Process child;
+    synchronized (this) {
+      executor.shutdownNow();
+      child = process;
+    }
+    // The RPC threads that serve the child's releases also take this monitor for each batch.
+    if (child != null) {
+      child.toHandle().destroy();
+      child
           .onExit()
-          .completeOnTimeout(process, SILENCE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+          .completeOnTimeout(child, SILENCE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
           .join()
           .destroyForcibly();
     }
