@@ -2,6 +2,7 @@ package io.tablelog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitOutcomeUnknownException;
@@ -10,6 +11,7 @@ import io.tablelog.client.Table;
 import io.tablelog.protocol.Wire;
 import io.tablelog.sequencer.ChangeBatch;
 import io.tablelog.sequencer.KeyedTable;
+import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,20 +103,50 @@ class SequencerBacklogTest extends SequencingFixture {
 
     CompletableFuture<Committed> commit =
         node.stallAtUpload(() -> upsertRow(table, "a", 1, Map.of("id", 1, "tag", "b")));
-    waitUntil(
-        () ->
-            commit.isDone()
-                || fetchPath(node.server, "/metrics")
-                    .body()
-                    .lines()
-                    .anyMatch(
-                        line ->
-                            line.startsWith("tablelog_sequencer_batches_total{outcome=\"delayed\"")
-                                && Double.parseDouble(line.substring(line.lastIndexOf(' '))) > 0));
+    waitUntil(() -> commit.isDone() || countBatches(node, "delayed") > 0);
     node.resumeUploads();
 
     assertThat(commit.join().duplicate()).isFalse();
     assertThat(readTags(table, 1)).containsExactly("b");
+  }
+
+  @Test
+  void doesNotRestartTheTimeoutOfABatchAfterAFailedAttempt() throws Exception {
+    List<Node> nodes = startNodes(1);
+    Node node = nodes.get(0);
+    upsertRow(
+            openClient(nodes).createTable(TABLE, KEYED_DEFINITION),
+            "a",
+            0,
+            Map.of("id", 1, "tag", "a"))
+        .join();
+    Table table =
+        closeLater(configureClient(nodes).setRequestTimeout(Duration.ofSeconds(8)).build())
+            .loadTable(TABLE);
+    CompletableFuture<Committed> commit =
+        node.stallAtUpload(() -> upsertRow(table, "a", 1, Map.of("id", 2, "tag", "b")));
+
+    // The second attempt repeats the steps of the first, and stalls at the same upload.
+    CompletableFuture<Void> firstPermission = node.uploadPermission;
+    node.uploadPermission = new CompletableFuture<>();
+    firstPermission.completeExceptionally(
+        new StorageException("The upload failed", /* retryable= */ false));
+    waitUntil(() -> commit.isDone() || countBatches(node, "undecided") > 0);
+    double expectedDelayCount = countBatches(node, "delayed");
+    Throwable failure = catchThrowable(commit::join);
+    node.resumeUploads();
+
+    assertThat(failure).hasCauseInstanceOf(CommitOutcomeUnknownException.class);
+    assertThat(countBatches(node, "delayed")).isEqualTo(expectedDelayCount);
+  }
+
+  private double countBatches(Node node, String outcome) {
+    return fetchPath(node.server, "/metrics")
+        .body()
+        .lines()
+        .filter(line -> line.startsWith("tablelog_sequencer_batches_total{outcome=\"" + outcome))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .sum();
   }
 
   /** Returns false after a timeout. */

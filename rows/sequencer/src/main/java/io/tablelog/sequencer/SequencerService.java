@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tablelog.client.BatchGroups;
@@ -36,6 +37,8 @@ import org.slf4j.LoggerFactory;
 public final class SequencerService {
   private static final Logger LOG = LoggerFactory.getLogger(SequencerService.class);
   private static final Duration TABLE_IDLE_TIMEOUT = Duration.ofMinutes(20);
+  private static final Duration FAILED_CALL_RETENTION = Duration.ofMinutes(10);
+  private static final int MAX_FAILED_CALL_COUNT = 32_768;
 
   /** Bounds an uploaded batch, whose encoding may be larger than its values. */
   private static final long MAX_ENCODING_OVERHEAD_BYTE_COUNT = 16 << 20;
@@ -44,7 +47,11 @@ public final class SequencerService {
 
   private record TableKey(String name, long incarnation) {}
 
-  private record CallKey(TableKey table, GroupMember member) {}
+  private record CallKey(TableKey table, GroupMember member) {
+    CallKey(BatchRequest request) {
+      this(new TableKey(request.getTable(), request.getIncarnation()), request.getMember());
+    }
+  }
 
   private final Catalog catalog;
   private final Map<String, String> environment;
@@ -56,6 +63,14 @@ public final class SequencerService {
           .asMap();
   private final Map<CallKey, CompletableFuture<BatchResponse>> pendingCalls =
       new ConcurrentHashMap<>();
+
+  /** The calls with an attempt that ended as undecided, which their clients send again. */
+  private final Cache<CallKey, Boolean> failedCalls =
+      CacheBuilder.newBuilder()
+          .expireAfterAccess(FAILED_CALL_RETENTION)
+          .maximumSize(MAX_FAILED_CALL_COUNT)
+          .build();
+
   private final Map<Table, AppendCombiner> combiners =
       CacheBuilder.newBuilder()
           .expireAfterAccess(TABLE_IDLE_TIMEOUT)
@@ -79,7 +94,7 @@ public final class SequencerService {
       return warmUpTable(tableKey, request)
           .handle((unused, failure) -> declineBatch("A warm-up is not committed"));
     }
-    CallKey key = new CallKey(tableKey, request.getMember());
+    CallKey key = new CallKey(request);
     CompletableFuture<BatchResponse> outcome =
         pendingCalls.computeIfAbsent(
             key,
@@ -92,14 +107,13 @@ public final class SequencerService {
 
   /** Returns whether {@link #submitBatch} would only join the work on an earlier copy. */
   public boolean isPending(BatchRequest request) {
-    return pendingCalls.containsKey(
-        new CallKey(
-            new TableKey(request.getTable(), request.getIncarnation()), request.getMember()));
+    return pendingCalls.containsKey(new CallKey(request));
   }
 
   /**
    * Returns whether {@code request} is a change batch whose sequencer has finished a step of any
-   * group after {@code sinceNanos}, which is a value of {@link System#nanoTime}.
+   * group after {@code sinceNanos}, which is a value of {@link System#nanoTime}. Returns false
+   * after a failed attempt of {@code request}, because each retry repeats the same steps.
    */
   public boolean hasProgressSince(BatchRequest request, long sinceNanos) {
     CompletableFuture<Table> loaded =
@@ -107,6 +121,7 @@ public final class SequencerService {
     Table table = loaded == null ? null : loaded.exceptionally(failure -> null).getNow(null);
     return request.getKind() == BatchRequest.Kind.CHANGES
         && table != null
+        && failedCalls.getIfPresent(new CallKey(request)) == null
         && SharedSequencers.hasProgressSince(table, sinceNanos);
   }
 
@@ -259,6 +274,9 @@ public final class SequencerService {
 
   private BatchResponse reportFailure(BatchRequest request, Throwable failure) {
     BatchResponse response = BatchResponses.encodeFailure(failure);
+    if (response.hasUndecided()) {
+      failedCalls.put(new CallKey(request), true);
+    }
     if ((response.hasFailure() || response.hasUndecided()) && logLimiter.tryAcquire()) {
       LOG.atError()
           .addKeyValue("table", request.getTable())
