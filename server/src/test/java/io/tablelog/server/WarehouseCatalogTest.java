@@ -16,6 +16,7 @@ import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
 import io.tablelog.client.TableExistsException;
 import io.tablelog.client.TableNotFoundException;
+import io.tablelog.client.TablePredecessors;
 import io.tablelog.client.VersionExpiredException;
 import io.tablelog.client.View;
 import io.tablelog.core.cleanup.CleanupOptions;
@@ -410,6 +411,59 @@ final class WarehouseCatalogTest extends ServerFixture {
 
     assertThatThrownBy(() -> openDirectClient(store).dropNamespace("sales"))
         .hasMessageContaining("not empty");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, repair", "3, repair", "2, upgrade", "3, upgrade", "2, create"})
+  void repairsACycleOfRenamesThatTheCatalogHasLost(int tableCount, String operation) {
+    Catalog writer = openDirectClient(store);
+    for (int index = 0; index < tableCount; index++) {
+      writer.createTable("t" + index, DEFINITION);
+    }
+    long sequence = readCatalogSequence();
+    writer.renameTable("t0", "temporary");
+    for (int index = 1; index < tableCount; index++) {
+      writer.renameTable("t" + index, "t" + (index - 1));
+    }
+    writer.renameTable("temporary", "t" + (tableCount - 1));
+    truncateCatalog(sequence);
+    store.deleteObjects(List.of("catalog.log/checkpoint")).join();
+    Catalog catalog = openDirectClient(store);
+
+    switch (operation) {
+      case "repair" -> {
+        var unused = new TableRepair(catalog, "t0/").runRepair();
+      }
+      case "upgrade" -> catalog.upgradeWarehouse();
+      default ->
+          assertThatThrownBy(() -> catalog.createTable("t0", DEFINITION))
+              .isInstanceOf(TableExistsException.class);
+    }
+
+    for (int index = 0; index < tableCount; index++) {
+      Table table = openDirectClient(store).loadTable("t" + index);
+      assertThat(table.getDirectory()).isEqualTo("t" + (index + 1) % tableCount);
+      assertThat(table.verifyTable().problems()).isEmpty();
+      assertThat(TablePredecessors.findStartRefusal(table, 1)).isPresent();
+    }
+  }
+
+  @Test
+  void refusesToRecordTwoTablesUnderOneName() {
+    Catalog writer = openDirectClient(store);
+    writer.createTable("first", DEFINITION);
+    writer.createTable("second", DEFINITION);
+    long sequence = readCatalogSequence();
+    writer.renameTable("first", "orders");
+    truncateCatalog(sequence);
+    store.deleteObjects(listKeys("catalog.log/names/")).join();
+    Catalog catalog = openDirectClient(store);
+    catalog.renameTable("second", "orders");
+
+    assertThatThrownBy(catalog::upgradeWarehouse)
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("both claim the name orders");
+    assertThat(catalog.resolveDirectory("orders")).isEqualTo("second");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.tablelog.core.catalog;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.format.CatalogRecord;
@@ -18,7 +17,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Keeps each name with at most one directory or view. The catalog records a claim before a table's
@@ -28,6 +29,22 @@ record NameClaims(CatalogLog log, TableService engines) {
   /** The catalog has changed since an attempt read it. */
   private static final class OutdatedStateException extends RuntimeException {
     private static final long serialVersionUID = 1;
+  }
+
+  /** The entry of {@code claimant} claims the name that another directory's log holds. */
+  private static final class ClaimConflictException extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    private final String claimant;
+    private final String name;
+
+    ClaimConflictException(String claimant, DirectoryHead head) {
+      super(
+          "The directories %s and %s both claim the name %s; move the one that was copied into the warehouse to a directory with an unused name"
+              .formatted(claimant, head.directory(), head.getName()));
+      this.claimant = claimant;
+      this.name = head.getName();
+    }
   }
 
   /** The directory that claims a name, and whether its log holds that name already. */
@@ -219,44 +236,115 @@ record NameClaims(CatalogLog log, TableService engines) {
   }
 
   CompletableFuture<CatalogState> recordHead(CatalogState state, DirectoryHead head) {
-    return log.updateState(
-        current -> {
-          boolean hasEntry = current.findEntry(head.directory()).isPresent();
-          DirectoryEntry entry = createEntry(state, current, head);
-          if (!current.hasCatalog()
-              || (!hasEntry && (head.isRetired() || head.head().getLogSequence() == 0))) {
-            return List.of();
-          }
-          if (head.isRetired()) {
-            return List.of(CatalogRecord.newBuilder().setRemoveDirectory(head.directory()).build());
-          }
-          List<CatalogRecord> records = new ArrayList<>(NameSuccession.listChanges(current, entry));
-          // A table that was copied into the warehouse may lack its namespace.
-          String namespace = TableNames.getNamespace(entry.getName());
-          if (entry.getExists() && !current.hasNamespace(namespace)) {
-            records.add(CatalogRecord.newBuilder().setAddNamespace(namespace).build());
-          }
-          return records;
-        });
+    return recordHeads(state, List.of(head));
+  }
+
+  /**
+   * Refreshes the entries of {@code heads} in one update, with each stale entry that claims one of
+   * their names. After the catalog has lost a cycle of renames, none can be refreshed alone.
+   */
+  private CompletableFuture<CatalogState> recordHeads(
+      CatalogState state, List<DirectoryHead> heads) {
+    return Futures.recoverFailure(
+        log.updateState(
+            current ->
+                heads.size() == 1
+                    ? listRefreshRecords(state, current, heads.get(0))
+                    : listJointRefreshRecords(state, current, heads)),
+        ClaimConflictException.class,
+        conflict ->
+            readHead(conflict.claimant)
+                .thenCompose(
+                    claimant -> {
+                      if (heads.stream()
+                              .anyMatch(head -> head.directory().equals(conflict.claimant))
+                          || !hasStaleClaim(state, claimant, conflict.name)) {
+                        throw new IllegalArgumentException(conflict.getMessage());
+                      }
+                      return recordHeads(
+                          state, Stream.concat(heads.stream(), Stream.of(claimant)).toList());
+                    }));
+  }
+
+  private static boolean hasStaleClaim(CatalogState state, DirectoryHead head, String name) {
+    // The entry of an unpromoted replica has neither flag, and does not follow its log.
+    return !head.holdsName(name)
+        && !head.isRetired()
+        && state
+            .findEntry(head.directory())
+            .filter(entry -> entry.getExists() || entry.getIsDropped())
+            .filter(entry -> entry.getEpoch() < head.getEpoch())
+            .isPresent();
+  }
+
+  private static List<CatalogRecord> listRefreshRecords(
+      CatalogState state, CatalogState current, DirectoryHead head) {
+    boolean hasEntry = current.findEntry(head.directory()).isPresent();
+    DirectoryEntry entry = createEntry(state, current, head);
+    if (!current.hasCatalog()
+        || (!hasEntry && (head.isRetired() || head.head().getLogSequence() == 0))) {
+      return List.of();
+    }
+    if (head.isRetired()) {
+      return List.of(CatalogRecord.newBuilder().setRemoveDirectory(head.directory()).build());
+    }
+    List<CatalogRecord> records = new ArrayList<>(NameSuccession.listChanges(current, entry));
+    // A table that was copied into the warehouse may lack its namespace.
+    String namespace = TableNames.getNamespace(entry.getName());
+    if (entry.getExists() && !current.hasNamespace(namespace)) {
+      records.add(CatalogRecord.newBuilder().setAddNamespace(namespace).build());
+    }
+    return records;
+  }
+
+  private static List<CatalogRecord> listJointRefreshRecords(
+      CatalogState state, CatalogState current, List<DirectoryHead> heads) {
+    List<CatalogRecord> records = new ArrayList<>();
+    for (DirectoryHead head : heads) {
+      requireUnchangedEntry(state, current, head);
+      records.add(CatalogRecord.newBuilder().setRemoveDirectory(head.directory()).build());
+    }
+    CatalogState next = current.copyState();
+    records.forEach(next::applyRecord);
+    Consumer<CatalogRecord> addRecord =
+        record -> {
+          records.add(record);
+          next.applyRecord(record);
+        };
+    for (DirectoryHead head : heads) {
+      rejectConflictingClaim(next, head);
+      listChange(next, head.createEntry(current)).forEach(addRecord);
+    }
+    // Each entry inherits version bounds from the others, which are current only now.
+    for (DirectoryHead head : heads) {
+      listRefreshRecords(next, next, head).forEach(addRecord);
+    }
+    return records;
+  }
+
+  private static DirectoryEntry createEntry(
+      CatalogState state, CatalogState current, DirectoryHead head) {
+    requireUnchangedEntry(state, current, head);
+    rejectConflictingClaim(current, head);
+    return head.createEntry(current);
   }
 
   /** An entry that changed after {@code state} may be newer than {@code head}. */
-  private static DirectoryEntry createEntry(
+  private static void requireUnchangedEntry(
       CatalogState state, CatalogState current, DirectoryHead head) {
     requireCurrent(current.findEntry(head.directory()).equals(state.findEntry(head.directory())));
+  }
+
+  private static void rejectConflictingClaim(CatalogState current, DirectoryHead head) {
     String claimant =
         current
             .findClaimant(head.getName())
             .flatMap(current::findEntry)
             .map(DirectoryEntry::getDirectory)
             .orElse(head.directory());
-    checkArgument(
-        head.getNaming().getIsReleased() || claimant.equals(head.directory()),
-        "The directories %s and %s both claim the name %s; move the one that was copied into the warehouse to a directory with an unused name",
-        claimant,
-        head.directory(),
-        head.getName());
-    return head.createEntry(current);
+    if (!head.getNaming().getIsReleased() && !claimant.equals(head.directory())) {
+      throw new ClaimConflictException(claimant, head);
+    }
   }
 
   /** Restarts the attempt unless {@code isCurrent}. */
