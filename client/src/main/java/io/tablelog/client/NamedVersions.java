@@ -1,9 +1,19 @@
 package io.tablelog.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tablelog.core.catalog.CatalogState;
 import io.tablelog.core.catalog.NameSuccession;
+import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.format.TableNaming;
+import io.tablelog.core.log.LogCache;
+import io.tablelog.core.log.LogReader;
+import io.tablelog.core.message.ReadRequest;
+import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.service.TableNames;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Decides whether a name and a version identify one commit. Not part of the public API. */
 public final class NamedVersions {
@@ -34,6 +44,52 @@ public final class NamedVersions {
             promotedVersion ->
                 "Version %d may belong to another table, the source that %s replaced by a forced promotion at version %d"
                     .formatted(version, name, promotedVersion));
+  }
+
+  /**
+   * Returns the name that the table in {@code directory} had at {@code version}, even if expired.
+   */
+  public static String findNameAtVersion(Catalog catalog, String directory, long version) {
+    AsyncCatalog async = catalog.getAsync();
+    ReadRequest request = ReadRequest.newBuilder().setTable(directory).build();
+    ReadResponse head =
+        Blocking.awaitResult(
+            Failures.callTranslated(() -> async.createClient().service().readSnapshot(request)));
+    // A rename is an alter entry, so it sets the definition version.
+    boolean hasSameName =
+        !head.hasNaming()
+            || version >= head.getVersion()
+            || (head.getExists() && head.getDefinitionVersion() <= version);
+    LogReader log =
+        new LogReader(
+            directory, new Replica(async.getObjectStore(), directory).getStore(), new LogCache(0));
+    TableNaming naming =
+        hasSameName
+            ? head.getNaming()
+            : Blocking.awaitResult(
+                async.retryDuringOutage(() -> replayNaming(log, head.getLogSequence(), version)));
+    return TableNames.resolveNaming(directory, naming).getName();
+  }
+
+  private static CompletableFuture<TableNaming> replayNaming(
+      LogReader log, long headSequence, long version) {
+    AtomicReference<TableNaming> naming = new AtomicReference<>(TableNaming.getDefaultInstance());
+    return log.visitRange(
+            1,
+            headSequence,
+            file -> {
+              for (LogRecord record : file.body().getRecordsList()) {
+                if (record.getEntry().getVersion() > version) {
+                  return completedFuture(false);
+                } else if (record.getEntry().hasNaming()) {
+                  naming.set(record.getEntry().getNaming());
+                } else if (record.hasSetNaming()) {
+                  naming.set(record.getSetNaming());
+                }
+              }
+              return completedFuture(true);
+            })
+        .thenApply(unused -> naming.get());
   }
 
   static long findPredecessorVersion(Catalog catalog, String name, String directory) {

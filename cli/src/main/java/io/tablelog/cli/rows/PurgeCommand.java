@@ -104,7 +104,8 @@ public final class PurgeCommand extends EngineCommand {
         getConsole()
             .printMessage(describeResult(catalog, result) + " Deleted the standalone export.");
         result =
-            findAmbiguousDirectory(catalog, result).isEmpty()
+            TableNames.parseDirectoryReference(tableName).isEmpty()
+                    && findAmbiguousDirectory(catalog, result).isEmpty()
                 ? worker.resumePurge(tableName, result.version(), filter, options)
                 : runPurge(worker, filter, options);
       }

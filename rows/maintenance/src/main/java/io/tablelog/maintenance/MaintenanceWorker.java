@@ -91,7 +91,8 @@ public final class MaintenanceWorker implements AutoCloseable {
    * Like {@link #purgeTable}, but is complete once everything that was deleted up to {@code
    * version} is erased, whatever has been deleted since.
    *
-   * @param name must be {@code DIRECTORY/} if another table may have had the name at that version
+   * @param name must be {@code DIRECTORY/} if another table may have had the name at that version.
+   *     The purge still covers the tables that were dropped with that name
    * @param version usually the {@link PurgeResult#version} of an incomplete purge
    */
   public PurgeResult resumePurge(

@@ -71,6 +71,10 @@ final class PurgeJob {
   private final String name;
   private final String directory;
   private final String reference;
+
+  /** The name whose dropped tables the purge covers too, or {@code DIRECTORY/} for none. */
+  private final String coveredName;
+
   private final CleanupOptions options;
   private final FileStores fileStores;
   private final GroupCopier copier;
@@ -94,6 +98,17 @@ final class PurgeJob {
       CleanupOptions options,
       FileStores fileStores,
       GroupCopier copier) {
+    this(catalog, name, requestedVersion, options, fileStores, copier, /* isPredecessor= */ false);
+  }
+
+  private PurgeJob(
+      Catalog catalog,
+      String name,
+      OptionalLong requestedVersion,
+      CleanupOptions options,
+      FileStores fileStores,
+      GroupCopier copier,
+      boolean isPredecessor) {
     checkArgument(!options.dryRun(), "A purge cannot be a dry run");
     this.catalog = catalog;
     this.name = name;
@@ -104,7 +119,7 @@ final class PurgeJob {
           NamedVersions.findRefusal(catalog, name, directory, requestedVersion.getAsLong());
       checkArgument(
           refusal.isEmpty(),
-          "%s. Purge that table under its current name. If the version belongs to this one, pass %s instead of the name, which covers only that directory",
+          "%s. Purge that table under its current name. If the version belongs to this one, pass %s instead of the name",
           refusal.orElse(""),
           reference);
     }
@@ -123,6 +138,16 @@ final class PurgeJob {
         version,
         backlog.version(),
         name);
+    // A run with DIRECTORY/ and a version may confirm a purge by name, so it covers the same
+    // tables.
+    this.coveredName =
+        requestedVersion.isPresent() && !isPredecessor && isDirectoryReference()
+            ? runStep(() -> NamedVersions.findNameAtVersion(catalog, directory, version))
+            : name;
+  }
+
+  private boolean isDirectoryReference() {
+    return TableNames.parseDirectoryReference(name).isPresent();
   }
 
   /** Runs the purge, and rewrites the files that may match {@code priorityFilter} first. */
@@ -369,8 +394,12 @@ final class PurgeJob {
    */
   private boolean purgePredecessors(List<ErasureDelay> delays) throws InterruptedException {
     Optional<Map<String, OptionalLong>> directories =
-        NamedDirectories.findDroppedDirectories(catalog, name, directory);
+        NamedDirectories.findDroppedDirectories(catalog, coveredName, directory);
     if (directories.isEmpty()) {
+      if (isDirectoryReference()) {
+        // DIRECTORY/ is how a role that may not search limits a purge to its own table.
+        return true;
+      }
       delays.add(
           new ErasureDelay(
               ErasureDelay.Cause.DROPPED_TABLE,
@@ -391,7 +420,8 @@ final class PurgeJob {
                     other.getValue(),
                     CleanupOptions.DEFAULT,
                     fileStores,
-                    copier)
+                    copier,
+                    /* isPredecessor= */ true)
                 .runPurge(Predicates.alwaysTrue());
       } catch (PermissionDeniedException denial) {
         // The directory may have another name now, and with it other rights.
@@ -420,7 +450,7 @@ final class PurgeJob {
         ErasureDelay.Cause.DROPPED_TABLE,
         0,
         "The table that was dropped as %s in the directory %s %s"
-            .formatted(name, otherReference, status));
+            .formatted(coveredName, otherReference, status));
   }
 
   private static ErasureDelay describeMarkerDelay(Instant expiryTime) {

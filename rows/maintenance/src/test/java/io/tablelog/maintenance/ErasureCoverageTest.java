@@ -179,6 +179,34 @@ class ErasureCoverageTest extends WarehouseTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"none", "rename", "drop"})
+  void purgeResumedByDirectoryCoversADroppedTableOfTheSameName(String laterChange)
+      throws Exception {
+    appendFiles(0, 1, 100);
+    String key = getKey(listFiles(0).get(0));
+    reopenCatalog();
+    catalog.dropTable("t");
+    catalog.createTable("successor", DEFINITION);
+    catalog.renameTable("successor", "t");
+    long version = purgeTable(NO_RETENTION).version();
+    if (laterChange.equals("rename")) {
+      catalog.renameTable("t", "former");
+      catalog.createTable("t", DEFINITION);
+    } else if (laterChange.equals("drop")) {
+      catalog.dropTable("t");
+    }
+
+    PurgeResult result = resumePurge("successor/", version);
+
+    assertThat(result.complete()).isFalse();
+    assertThat(result.delays())
+        .anyMatch(delay -> delay.message().contains("dropped as t in the directory t/"));
+    elapsedTime = Duration.ofDays(8);
+    assertThat(resumePurge("successor/", version).complete()).isTrue();
+    assertThat(store.headObject(key).join()).isEmpty();
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void purgeCoversADroppedTableWhoseSuccessorWasRenamed(boolean isSuccessorDropped)
       throws Exception {
@@ -311,6 +339,7 @@ class ErasureCoverageTest extends WarehouseTest {
                 .purgeTable("t/", Predicates.alwaysTrue(), NO_RETENTION)
                 .complete())
         .isTrue();
+    assertThat(resumePurge("t/", result.version()).complete()).isTrue();
   }
 
   @Test
@@ -621,6 +650,11 @@ class ErasureCoverageTest extends WarehouseTest {
 
   private PurgeResult purgeTable(CleanupOptions options) throws InterruptedException {
     return createWorker(Optional.empty()).purgeTable("t", Predicates.alwaysTrue(), options);
+  }
+
+  private PurgeResult resumePurge(String name, long version) throws InterruptedException {
+    return createWorker(Optional.empty())
+        .resumePurge(name, version, Predicates.alwaysTrue(), NO_RETENTION);
   }
 
   private MaintenanceWorker createWorker(Optional<String> tableName) {
