@@ -1,12 +1,12 @@
 # A row change from collected rows undid later commits
 
-**Partly open:** a collected value that is a literal of a statement, and a list that becomes a DataFrame only after another collection.
+**Partly open:** a collected value that is a literal of a statement, a list that becomes a DataFrame only after another collection, and a later write of rows that are older than the table's retention.
 
 - **Found by:** Model-made tests of 0b923a3e.
 - **Symptom:** A `MERGE` or an upsert of collected rows undid the commits since the read. So did an overwrite from a collected RDD, after `explain`, through Spark Connect, or after a second collection.
 - **Cause:** Only overwrites validated collections, only those that a `Dataset` action planned, and only the latest.
 - **Fix:** `DriverRows` ties each new local DataFrame to the collections before it. `CollectingActions` also sees executions, RDD conversions and Spark Connect, and ignores counts. `CollectedRowCheck` joins the change feed since a collection with the statement's source, at its start and in each catch-up. Streams of other keys therefore cause no refusal.
-- **Built and replaced:** Identifying a query by its canonical plan. `UpsertModelTest` was refused after it had collected the same query again, with an `ALTER TABLE` in between. The operators and result columns identify it now.
+- **Built and replaced:** Identifying a query by its canonical plan. `UpsertModelTest` was refused after it had collected the same query again, with an `ALTER TABLE` in between. The id now omits the columns of relations.
 - **Cost:** Unrelated local rows need `read-version=none` if another job has changed their keys since a collection. After a collection, such a statement reads the change feed, and an upsert bypasses the sequencer.
 - **Literals:** The same check for every row change was built and run. It refused the test's `DELETE ... WHERE id <= N`, but that program also stands for any deletion of rows that a stream is appending, which the manual promises. Such a deletion could not commit in any session that has collected from the table, such as a JDBC one, and collecting again would not help. The two have equal plans, so the attempt was discarded.
 - **Late DataFrames:** A program that collects a query twice and writes the first result has the same plans as a polling loop that writes the second.

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.testing.KnownBugs;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.spark.api.java.JavaRDD;
@@ -19,6 +21,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import scala.Option;
@@ -387,6 +390,153 @@ class EarlierReadTest extends SparkFixture {
         "spark-row-change-from-collected-rows",
         "Expecting code to raise a throwable",
         () -> assertConflict(() -> runSql("DELETE FROM t WHERE id <= " + maximum)));
+  }
+
+  @Test
+  void upsertsOtherKeysAfterTheCommitsSinceACollectionHaveExpired() {
+    createKeyedTable();
+    assertThat(queryRows("SELECT max(n) FROM k")).containsExactly("0");
+    String upsert = "INSERT INTO k WITH ('upsert' = 'true') VALUES (1, %d)";
+    for (int round = 1; round <= 2; round++) {
+      runConcurrently("INSERT INTO k VALUES (%d, 0)".formatted(100 + round)).run();
+      if (round == 2) {
+        expireVersions();
+      }
+      runSql(upsert.formatted(round));
+    }
+    runConcurrently("UPDATE k SET n = n + 10 WHERE id = 1").run();
+
+    assertConflict(() -> runSql(upsert.formatted(3)));
+    assertThat(queryRows("SELECT n FROM k WHERE id = 1")).containsExactly("12");
+  }
+
+  @Test
+  void refusesTheFirstRowChangeAfterTheCommitsSinceACollectionHaveExpired() {
+    createKeyedTable();
+    collectRows("TABLE k", /* usesRdd= */ false);
+    runConcurrently("UPDATE k SET n = n + 10").run();
+    expireVersions();
+
+    for (String statement : List.of(KEYED_MERGE, UPSERT)) {
+      assertThatThrownBy(() -> runSql(statement))
+          .hasStackTraceContaining("its later commits have expired")
+          .hasStackTraceContaining("read-version");
+    }
+  }
+
+  @Test
+  void refusesALaterRowChangeThatUndoesAnExpiredCommit() throws Exception {
+    createKeyedTable();
+    collectRows("TABLE k", /* usesRdd= */ false);
+    runSql("INSERT INTO k WITH ('upsert' = 'true') SELECT * FROM v WHERE id = 1");
+    runConcurrently("UPDATE k SET n = n + 10 WHERE id = 2").run();
+    expireVersions();
+
+    KnownBugs.expectFailure(
+        "spark-row-change-from-collected-rows",
+        "Expecting code to raise a throwable",
+        () -> assertConflict(() -> runSql(UPSERT)));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "WHERE id % 2 = 1 | WHERE id % 2 = 0",
+        "ORDER BY id LIMIT 1 OFFSET 0 | ORDER BY id LIMIT 1 OFFSET 1",
+        "ORDER BY id LIMIT 1 | ORDER BY id DESC LIMIT 1",
+        "SEMI JOIN t USING (id) | ANTI JOIN t USING (id)",
+        "SEMI JOIN VALUES (1) i(id) USING (id) | SEMI JOIN VALUES (2) i(id) USING (id)",
+        "WHERE id IN (SELECT id * 1 FROM t) | WHERE id IN (SELECT id * 2 FROM t)"
+      })
+  void distinguishesQueriesWithEqualOperators(String firstClause, String secondClause) {
+    createKeyedTable();
+    Dataset<Row> first = spark.sql("SELECT * FROM k " + firstClause);
+    List<Row> rows = first.collectAsList();
+    runConcurrently("UPDATE k SET n = n + 10 WHERE id = 1").run();
+    assertThat(queryRows("SELECT * FROM k " + secondClause)).containsExactly("2,0");
+    spark.createDataFrame(rows, first.schema()).createOrReplaceTempView("v");
+    assertConflict(() -> runSql(KEYED_MERGE));
+
+    // A second run of one query replaces the first.
+    assertThat(queryRows("SELECT * FROM k " + firstClause)).containsExactly("1,10");
+    runConcurrently("UPDATE k SET n = n + 10 WHERE id = 1").run();
+    collectRows("SELECT * FROM k " + firstClause, /* usesRdd= */ false);
+    runSql(KEYED_MERGE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TABLE k", "SELECT id, max(n) n FROM k GROUP BY id"})
+  void validatesEachCollectionOfOneDataFrame(String query) {
+    createKeyedTable();
+    Dataset<Row> input = spark.sql(query);
+    assertThat(input.collectAsList()).hasSize(2);
+    runConcurrently("UPDATE k SET n = n + 10 WHERE id = 1").run();
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      spark.createDataFrame(input.collectAsList(), input.schema()).createOrReplaceTempView("v");
+      assertConflict(() -> runSql(KEYED_MERGE));
+      assertThat(queryRows("SELECT sum(n) FROM k")).containsExactly("10");
+    }
+    input.explain();
+    collectRows(query, /* usesRdd= */ false);
+    runSql(KEYED_MERGE);
+  }
+
+  @Test
+  void refusesAnInsertOnlyMergeOfAKeyThatAnUpdateHasChanged() {
+    String insertion = "MERGE INTO u USING v ON u.email = v.email WHEN NOT MATCHED THEN INSERT *";
+    runSql("CREATE TABLE u AS SELECT 'old' AS email, 0 AS n");
+    collectRows("TABLE u", /* usesRdd= */ false);
+    runConcurrently("UPDATE u SET n = 1").run();
+    runSql(insertion);
+    runConcurrently("UPDATE u SET email = 'new'").run();
+
+    assertConflict(() -> runSql(insertion));
+    assertThat(queryRows("TABLE u")).containsExactly("new,1");
+  }
+
+  /** Spark Connect creates each DataFrame in the server only when a statement uses it. */
+  @Test
+  void refusesCollectedRowsThatBecomeADataFrameAfterAWriteAndACollection() throws Exception {
+    createKeyedTable();
+    Dataset<Row> input = spark.sql("SELECT id, n + 1 AS n FROM k ORDER BY id");
+    List<Row> rows = input.collectAsList();
+    runConcurrently("UPDATE k SET n = n + 10 WHERE id = 2").run();
+    spark.createDataFrame(rows.subList(0, 1), input.schema()).createOrReplaceTempView("v");
+    runSql(KEYED_MERGE);
+    assertThat(queryRows("SELECT sum(n) FROM k")).containsExactly("11");
+    spark.createDataFrame(rows.subList(1, 2), input.schema()).createOrReplaceTempView("v");
+
+    KnownBugs.expectFailure(
+        "spark-row-change-from-collected-rows",
+        "Expecting code to raise a throwable",
+        () -> assertConflict(() -> runSql(KEYED_MERGE)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE k SET n = (SELECT max(n) FROM v WHERE v.id = k.id) WHERE id IN (SELECT id FROM v)",
+        "UPDATE k SET n = (SELECT max(n) FROM v WHERE v.id = k.id) WHERE id = 1",
+        "INSERT INTO k WITH ('upsert' = 'true') SELECT id, n FROM (SELECT *, row_number() OVER (PARTITION BY id ORDER BY i DESC) r FROM (SELECT *, monotonically_increasing_id() i FROM v)) WHERE r = 1"
+      })
+  void comparesTheKeysOfAStatementWithASubqueryOrADeduplication(String statement) {
+    createKeyedTable();
+    assertThat(queryRows("TABLE k")).hasSize(2);
+    collectRows("SELECT 1L id, 5L n", /* usesRdd= */ true);
+    runConcurrently("UPDATE k SET n = n + 10 WHERE id = 2").run();
+    runSql(statement);
+    runConcurrently("UPDATE k SET n = n + 10 WHERE id = 1").run();
+
+    assertConflict(() -> runSql(statement));
+    assertThat(queryRows("TABLE k")).containsExactlyInAnyOrder("1,15", "2,10");
+  }
+
+  private void expireVersions() {
+    catalog
+        .loadTable("k")
+        .runCleanup(CleanupOptions.DEFAULT.withRetention(Duration.ZERO).withErasesNow(true));
   }
 
   private void createKeyedTable() {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
@@ -42,6 +43,8 @@ class FunctionReplayTest extends StreamFixture {
   private String secondTable = "output";
   private Write write = Write.APPEND;
   private boolean skipsEmptyWrite;
+  private Predicate<Dataset<Row>> secondWriteCondition =
+      rows -> !skipsEmptyWrite || !rows.where("p IS NULL").isEmpty();
 
   @BeforeEach
   void createDimension() {
@@ -202,6 +205,50 @@ class FunctionReplayTest extends StreamFixture {
     assertThat(queryRows("SELECT id FROM matched")).containsExactlyInAnyOrder("1", "2", "3");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumesAFunctionThatPersistsRandomValues(boolean isInStream) throws Exception {
+    setTransform(isInStream, rows -> rows.selectExpr("id", "uuid() p"));
+    functionTransform = functionTransform.andThen(rows -> rows.repartition(2).persist())::apply;
+    secondWriteCondition =
+        rows -> {
+          rows.unpersist();
+          return false;
+        };
+    failAfterFirstWrite();
+    routeRows(false);
+    assertThat(queryRows("SELECT id FROM matched")).containsExactlyInAnyOrder("1", "2", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumesAFunctionWhoseQueriesIgnoreItsRandomValues(boolean isInStream) throws Exception {
+    setTransform(isInStream, rows -> rows.selectExpr("id", "uuid() p"));
+    secondWriteCondition =
+        rows ->
+            rows.isEmpty()
+                || rows.where("id > 0").count() == 0
+                || rows.sparkSession().sql("SELECT 1").collectAsList().isEmpty();
+    failAfterFirstWrite();
+    routeRows(false);
+    assertThat(queryRows("SELECT id FROM matched")).containsExactlyInAnyOrder("1", "2", "3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void refusesAFunctionThatTestsPersistedRandomValues(boolean isInStream, boolean collectsRows)
+      throws Exception {
+    setTransform(isInStream, rows -> rows.selectExpr("id", "uuid() p"));
+    functionTransform = functionTransform.andThen(Dataset::persist)::apply;
+    secondWriteCondition =
+        rows ->
+            collectsRows
+                ? rows.collectAsList().isEmpty()
+                : !rows.selectExpr("upper(p) q").where("q = 'absent'").isEmpty();
+    failAfterFirstWrite();
+    assertRefusalUntilAccepted();
+  }
+
   private void setTransform(boolean isInStream, UnaryOperator<Dataset<Row>> transform) {
     if (isInStream) {
       streamTransform = transform;
@@ -243,7 +290,7 @@ class FunctionReplayTest extends StreamFixture {
           Dataset<Row> rows = functionTransform.apply(batch);
           writeRows(rows.where("p IS NOT NULL").selectExpr("id", firstValue), firstTable, epoch);
           checkState(!failsBetweenWrites, "Injected failure");
-          if (!skipsEmptyWrite || !rows.where("p IS NULL").isEmpty()) {
+          if (secondWriteCondition.test(rows)) {
             writeRows(rows.where("p IS NULL"), secondTable, epoch);
           }
         };

@@ -41,6 +41,7 @@ final class SessionRules {
     createHintRules().forEach(rule -> extensions.injectHintResolutionRule(session -> rule));
     extensions.injectResolutionRule(InstallHintRules::new);
     extensions.injectPreCBORule(session -> new HideOverwriteConditions());
+    extensions.injectPlannerStrategy(session -> new PinFunctionReads.RecordCachedQueries());
     extensions.injectPlannerStrategy(session -> new SkipCommittedWrites());
     extensions.injectCheckRule(session -> CheckStatements::checkProvider);
     extensions.injectCheckRule(session -> RddReads::recordOrigin);

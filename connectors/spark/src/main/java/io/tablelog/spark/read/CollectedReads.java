@@ -2,6 +2,7 @@ package io.tablelog.spark.read;
 
 import com.google.common.collect.MapMaker;
 import com.google.common.collect.Sets;
+import io.tablelog.spark.session.DriverResources;
 import io.tablelog.spark.session.TableVersion;
 import java.util.HashMap;
 import java.util.List;
@@ -55,9 +56,12 @@ final class CollectedReads {
             .map(EarlierRead::getScan)
             .filter(scan -> !scan.version().timeTravel())
             .toList();
-    if (!scans.isEmpty()) {
-      CollectingActions.findQueryId()
-          .ifPresent(queryId -> scans.forEach(scan -> of(session).addScan(queryId, scan)));
+    String queryId = scans.isEmpty() ? null : CollectingActions.findQueryId().orElse(null);
+    if (queryId != null) {
+      scans.forEach(scan -> of(session).addScan(queryId, scan));
+      DriverResources.getCurrent()
+          .findExecution()
+          .ifPresent(query -> RepeatedCollections.addReads(query, reads));
     }
   }
 

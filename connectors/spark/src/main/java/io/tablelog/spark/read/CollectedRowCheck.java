@@ -2,6 +2,7 @@ package io.tablelog.spark.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.jobs.feed.ChangeFeed;
 import io.tablelog.spark.convert.Expressions;
 import io.tablelog.spark.session.TableVersion;
@@ -12,6 +13,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Expression;
@@ -64,17 +66,31 @@ public final class CollectedRowCheck {
     TableVersion head = target.withSnapshot(target.table().getSnapshotAt(version));
     NavigableMap<Long, EarlierRead> readsByConflict = new TreeMap<>();
     for (EarlierRead read : reads) {
-      read.visitConflicts(head, checkedVersion, conflict -> readsByConflict.put(conflict, read));
+      // A collection that a write has already used must not block a long session's later writes.
+      long skippedVersion =
+          read.hasPassedRowCheck()
+              ? Math.max(checkedVersion, head.snapshot().getOldestRetainedVersion())
+              : checkedVersion;
+      read.visitConflicts(head, skippedVersion, conflict -> readsByConflict.put(conflict, read));
     }
     if (!readsByConflict.isEmpty()) {
-      Optional<Long> conflict =
-          findUndoneCommit(head, readsByConflict.navigableKeySet(), writtenRows);
+      Optional<Long> conflict;
+      try {
+        conflict = findUndoneCommit(head, readsByConflict.navigableKeySet(), writtenRows);
+      } catch (Exception e) {
+        // Spark wraps the failure of a stage in a checked exception.
+        if (ExceptionUtils.indexOfType(e, VersionUnavailableException.class) >= 0) {
+          throw readsByConflict.firstEntry().getValue().createExpiryConflict(head);
+        }
+        throw e;
+      }
       if (conflict.isPresent()) {
         throw requireNonNull(readsByConflict.get(conflict.get()))
             .createConflict(head, conflict.get());
       }
     }
     checkedVersion = version;
+    reads.forEach(EarlierRead::recordPassedRowCheck);
   }
 
   /** Returns the first of {@code versions} if their rows cannot be compared. */

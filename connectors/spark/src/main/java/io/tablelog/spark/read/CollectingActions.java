@@ -1,19 +1,28 @@
 package io.tablelog.spark.read;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.DriverResources;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.analysis.NamedRelation;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression;
 import org.apache.spark.sql.catalyst.expressions.aggregate.Count;
 import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
 import org.apache.spark.sql.catalyst.plans.logical.GlobalLimit;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LocalLimit;
+import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Range;
 import org.apache.spark.sql.classic.Dataset;
+import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.QueryExecution;
+import scala.runtime.BoxedUnit;
 
 /**
  * Recognizes the actions that pass a query's values to the program. Spark reports the name of an
@@ -27,9 +36,12 @@ final class CollectingActions {
 
   private static final String SPARK_CONNECT_METHOD = "processAsArrowBatches";
 
+  /** The SQL text of a call of a Python function ends with its expression id. */
+  private static final Pattern RESULT_ID = Pattern.compile("(?<=\\))#\\d+");
+
   private CollectingActions() {}
 
-  /** Returns the operators and result columns of the query, if this thread is in such an action. */
+  /** Returns an id that is equal for each run of the query, if this thread is in such an action. */
   static Optional<String> findQueryId() {
     List<StackWalker.StackFrame> frames = StackWalker.getInstance().walk(Stream::toList);
     boolean isDatasetAction = isDatasetAction(frames);
@@ -49,7 +61,30 @@ final class CollectingActions {
 
   /** Omits the columns of relations, which an ALTER TABLE changes, and the ids of expressions. */
   private static String describeQuery(LogicalPlan query) {
-    return query.map(LogicalPlan::nodeName).mkString(",") + List.of(query.schema().fieldNames());
+    Hasher hasher = Hashing.murmur3_128().newHasher();
+    query.foreachWithSubqueries(
+        node -> {
+          hasher.putUnencodedChars(node.nodeName() + describeArguments(node));
+          return BoxedUnit.UNIT;
+        });
+    return hasher.hash().toString();
+  }
+
+  private static List<?> describeArguments(LogicalPlan node) {
+    if (node instanceof NamedRelation relation) {
+      return List.of(relation.name());
+    } else if (node instanceof LocalRelation rows) {
+      return List.of(rows.data().hashCode());
+    } else if (node instanceof LogicalRDD rows) {
+      return List.of(rows.rdd().id());
+    } else if (node instanceof Range range) {
+      return List.of(range.start(), range.end(), range.step());
+    }
+    List<String> expressions =
+        Seqs.stream(node.expressions())
+            .map(expression -> RESULT_ID.matcher(expression.sql()).replaceAll(""))
+            .toList();
+    return node instanceof Join join ? List.of(join.joinType().sql(), expressions) : expressions;
   }
 
   private static boolean isDatasetAction(List<StackWalker.StackFrame> frames) {

@@ -24,6 +24,8 @@ final class EarlierRead {
   /** No commit up to this version conflicts, so a later write need not read those again. */
   private final AtomicLong validatedVersion = new AtomicLong();
 
+  private volatile boolean hasPassedRowCheck;
+
   EarlierRead(TableRead scan, boolean isMicroBatchRead) {
     this(scan, isMicroBatchRead, ConcurrentHashMap.newKeySet());
   }
@@ -54,6 +56,15 @@ final class EarlierRead {
 
   boolean readsTable(TableVersion target) {
     return scan.version().readsHeadOf(target) || scan.version().readsPredecessorOf(target);
+  }
+
+  /** Returns whether a row change from the driver's rows has validated this read. */
+  boolean hasPassedRowCheck() {
+    return hasPassedRowCheck;
+  }
+
+  void recordPassedRowCheck() {
+    hasPassedRowCheck = true;
   }
 
   void addOwnCommit(long version) {
@@ -114,7 +125,7 @@ final class EarlierRead {
             }
           });
     } catch (VersionUnavailableException e) {
-      throw createConflict(target, 0, "its later commits have expired");
+      throw createExpiryConflict(target);
     }
   }
 
@@ -127,6 +138,10 @@ final class EarlierRead {
   CommitConflictException createConflict(TableVersion target, long version) {
     return createConflict(
         target, version, "version " + version + " changed the rows that were read");
+  }
+
+  CommitConflictException createExpiryConflict(TableVersion target) {
+    return createConflict(target, 0, "its later commits have expired");
   }
 
   private CommitConflictException createConflict(TableVersion target, long version, String cause) {

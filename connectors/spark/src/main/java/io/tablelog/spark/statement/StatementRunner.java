@@ -195,8 +195,16 @@ public final class StatementRunner implements StatementFactory {
         new SparkStatement(version, converted.change(), converted.dependencies(), reads);
     if (appendConflict == null) {
       CollectedRowCheck collectedRows = reads.createCollectedRowCheck(command.get());
-      LongConsumer versionCheck =
-          head -> collectedRows.checkCommits(version, head, new UndoneChanges(converted.change()));
+      // A precomputed change joins by row address, which the change feed lacks.
+      CollectedRowCheck.WrittenRows writtenRows =
+          changes ->
+              new UndoneChanges(converted.change())
+                  .selectChanges(changes)
+                  .or(
+                      () ->
+                          new UndoneChanges(Subqueries.convertToMerge(change).orElse(change))
+                              .selectChanges(changes));
+      LongConsumer versionCheck = head -> collectedRows.checkCommits(version, head, writtenRows);
       versionCheck.accept(snapshot.getVersion());
       statement.setVersionCheck(versionCheck);
     }

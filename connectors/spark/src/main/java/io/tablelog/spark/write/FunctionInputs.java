@@ -3,6 +3,7 @@ package io.tablelog.spark.write;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.tablelog.client.BatchId;
+import io.tablelog.spark.convert.Seqs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +12,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +54,9 @@ final class FunctionInputs {
   private final SetMultimap<String, String> originalContentIdsByName = HashMultimap.create();
 
   private final ReadDirectories directories;
+  private final Set<String> resultInputNames = new HashSet<>();
+  private final SetMultimap<List<ExprId>, LogicalPlan> cachedPlansByOutput = HashMultimap.create();
+  private @Nullable LogicalPlan stream;
   private boolean hasRetainedQuery;
   private boolean hasOriginalReturn;
 
@@ -108,8 +114,29 @@ final class FunctionInputs {
   }
 
   /** Records a query whose result the function gets. */
-  synchronized void recordRetainedQuery() {
+  synchronized void recordRetainedQuery(LogicalPlan query) {
     hasRetainedQuery = true;
+    resultInputNames.addAll(ResultInputs.findInputNames(query, stream));
+  }
+
+  /** Records a plan that Spark has normalized for its cache, as in persist. */
+  synchronized void recordCachedPlan(LogicalPlan plan) {
+    cachedPlansByOutput.put(listOutputIds(plan), plan);
+  }
+
+  /** Returns the cached plans from which {@code optimizedPlan} may have been derived. */
+  synchronized List<LogicalPlan> listCachedPlans(LogicalPlan optimizedPlan) {
+    return List.copyOf(cachedPlansByOutput.get(listOutputIds(optimizedPlan)));
+  }
+
+  private static List<ExprId> listOutputIds(LogicalPlan plan) {
+    return Seqs.stream(plan.output()).map(Attribute::exprId).toList();
+  }
+
+  /** Records the analyzed plan of the function's rows. */
+  synchronized void recordStream(LogicalPlan plan) {
+    stream = plan;
+    recordUnversionedInputs(plan);
   }
 
   /** Returns whether a query's result can have made the function skip a write that remains. */
@@ -153,9 +180,14 @@ final class FunctionInputs {
     return Optional.ofNullable(originalVersionsByRead.get(getReadKey(location)));
   }
 
-  /** Returns the name of an input that may have had other values for a committed write. */
-  synchronized Optional<String> findChangedInput() {
+  /**
+   * Returns the name of an input that may have had other values for a committed write.
+   *
+   * @param requiresResult whether to omit the inputs on which no retained query depends
+   */
+  synchronized Optional<String> findChangedInput(boolean requiresResult) {
     return inputs.stream()
+        .filter(input -> !requiresResult || resultInputNames.contains(input.name()))
         .filter(
             input ->
                 originalContentIdsByName.containsKey(input.name())

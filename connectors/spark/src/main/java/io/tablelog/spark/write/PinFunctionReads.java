@@ -5,20 +5,28 @@ import static io.tablelog.spark.session.Interrupts.callInterruptibly;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.tablelog.client.HistoryEntry;
+import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.session.StreamingQueries;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.spark.sql.catalyst.plans.logical.Command;
 import org.apache.spark.sql.catalyst.plans.logical.DeleteFromTable;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.MergeIntoTable;
+import org.apache.spark.sql.catalyst.plans.logical.ReturnAnswer;
 import org.apache.spark.sql.catalyst.plans.logical.UpdateTable;
 import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.execution.CacheManager;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.SparkStrategy;
+import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanExec;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import scala.PartialFunction;
+import scala.collection.immutable.Seq;
 
 /**
  * Records the queries of a foreachBatch function in {@link FunctionInputs}. In a replay, it moves
@@ -27,19 +35,17 @@ import scala.PartialFunction;
 public final class PinFunctionReads extends Rule<LogicalPlan> {
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
-    StreamExecution query =
-        StreamingQueries.findCurrentQuery()
-            .filter(StreamingQueries::usesForeachBatch)
-            .filter(StreamingQueries::isRunningMicroBatch)
-            .orElse(null);
+    StreamExecution query = findFunctionQuery().orElse(null);
     if (query == null || plan.isStreaming()) {
       return plan;
     }
     FunctionInputs inputs = ReplayChecks.of(query).getFunctionInputs();
     inputs.recordUnversionedInputs(plan);
     boolean isRetained = !plan.exists(Command.class::isInstance);
-    if (isRetained) {
-      inputs.recordRetainedQuery();
+    if (isRetained && isCalledBy(CacheManager.class)) {
+      inputs.recordCachedPlan(plan);
+    } else if (isRetained) {
+      inputs.recordRetainedQuery(plan);
     }
     List<LogicalPlan> targets = listRowChangeTargets(plan);
     return plan.transformUpWithSubqueries(
@@ -63,6 +69,35 @@ public final class PinFunctionReads extends Rule<LogicalPlan> {
                   : callInterruptibly(
                       () -> pinRelation((DataSourceV2Relation) node, head, version, query));
             }));
+  }
+
+  /** Records an action on a persisted DataFrame, whose plan Spark does not normalize again. */
+  public static final class RecordCachedQueries extends SparkStrategy {
+    @Override
+    public Seq<SparkPlan> apply(LogicalPlan plan) {
+      StreamExecution query =
+          plan instanceof ReturnAnswer ? findFunctionQuery().orElse(null) : null;
+      if (query != null
+          && !plan.isStreaming()
+          && !plan.exists(Command.class::isInstance)
+          && !isCalledBy(CacheManager.class)
+          && !isCalledBy(AdaptiveSparkPlanExec.class)) {
+        FunctionInputs inputs = ReplayChecks.of(query).getFunctionInputs();
+        inputs.listCachedPlans(plan).forEach(inputs::recordRetainedQuery);
+      }
+      return Seqs.of();
+    }
+  }
+
+  private static Optional<StreamExecution> findFunctionQuery() {
+    return StreamingQueries.findCurrentQuery()
+        .filter(StreamingQueries::usesForeachBatch)
+        .filter(StreamingQueries::isRunningMicroBatch);
+  }
+
+  private static boolean isCalledBy(Class<?> caller) {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(caller.getName())));
   }
 
   private static List<LogicalPlan> listRowChangeTargets(LogicalPlan plan) {

@@ -59,7 +59,7 @@ public final class PinReplayReads extends Rule<LogicalPlan> {
     if (pinsReads) {
       runInterruptibly(() -> checks.getFunctionInputs().loadOriginalInputs(query));
     }
-    checks.getFunctionInputs().recordUnversionedInputs(plan);
+    checks.getFunctionInputs().recordStream(write.query());
     return plan.transformUpWithSubqueries(
         PartialFunction.fromFunction(
             node -> {

@@ -87,7 +87,7 @@ final class ReplayChecks {
           String location = Warehouse.resolveTableLocation(catalog, tableName);
           checks.checkReads(location);
           if (batch.isPresent() || checks.hasOwnCommit()) {
-            checks.checkFunctionInputs();
+            checks.checkFunctionInputs(/* requiresResult= */ false);
           }
           if (batch.isPresent()) {
             StaticReads.Write write = StaticReads.Write.of(catalog, reference, batch.get());
@@ -106,7 +106,7 @@ final class ReplayChecks {
   void checkReturn(StreamExecution query) {
     if (functionInputs.maySkipWrite()) {
       checkOriginalVersions();
-      checkFunctionInputs();
+      checkFunctionInputs(/* requiresResult= */ true);
       functionInputs.storeReturn(query, /* hasStaticReads= */ !readVersionsByTable.isEmpty());
     }
   }
@@ -119,9 +119,9 @@ final class ReplayChecks {
     return functionInputs;
   }
 
-  private void checkFunctionInputs() {
+  private void checkFunctionInputs(boolean requiresResult) {
     functionInputs
-        .findChangedInput()
+        .findChangedInput(requiresResult)
         .ifPresent(
             name ->
                 refuseReplay(

@@ -33,18 +33,18 @@ record UnversionedInput(String name, String contentId) {
   static List<UnversionedInput> listInputs(LogicalPlan plan, String attemptId) {
     return Seqs.<LogicalPlan>stream(
             plan.collectWithSubqueries(PartialFunction.fromFunction(node -> node)))
-        .flatMap(
-            node ->
-                Stream.concat(
-                    findInput(node, attemptId).stream(),
-                    Seqs.stream(node.expressions())
-                        .flatMap(root -> Seqs.stream(root.map(expression -> expression)))
-                        .filter(UnversionedInput::isNondeterministicCall)
-                        .map(
-                            call ->
-                                new UnversionedInput(
-                                    "the function " + call.prettyName(), attemptId))))
+        .flatMap(node -> listNodeInputs(node, attemptId))
         .toList();
+  }
+
+  /** Like {@link #listInputs}, without the children and subqueries of {@code node}. */
+  static Stream<UnversionedInput> listNodeInputs(LogicalPlan node, String attemptId) {
+    return Stream.concat(
+        findInput(node, attemptId).stream(),
+        Seqs.stream(node.expressions())
+            .flatMap(root -> Seqs.stream(root.map(expression -> expression)))
+            .filter(UnversionedInput::isNondeterministicCall)
+            .map(call -> new UnversionedInput("the function " + call.prettyName(), attemptId)));
   }
 
   /** Spark declares input_file_name nondeterministic only to keep it above its scan. */

@@ -18,6 +18,7 @@ import io.tablelog.spark.session.TableVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.EqualTo;
@@ -25,9 +26,13 @@ import org.apache.spark.sql.catalyst.expressions.EvalMode;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.plans.JoinType;
 import org.apache.spark.sql.catalyst.plans.logical.AppendData;
+import org.apache.spark.sql.catalyst.plans.logical.Filter;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.JoinHint;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
+import org.apache.spark.sql.catalyst.plans.logical.View;
 import org.apache.spark.sql.connector.catalog.SupportsV1OverwriteWithSaveAsTable;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
@@ -124,10 +129,23 @@ public final class UpsertWrite
     return Optional.of(
         new Join(
             changes,
-            append.query(),
+            append.query().deterministic() ? append.query() : removeFilters(append.query()),
             JoinType.apply("leftsemi"),
             Option.apply(Expressions.combineConjuncts(equalities.stream())),
             JoinHint.NONE()));
+  }
+
+  /**
+   * Returns a superset of {@code rows}, without its final filters. Its keys can be deterministic
+   * although those filters are not, as in a deduplication by {@code monotonically_increasing_id}.
+   */
+  private static LogicalPlan removeFilters(LogicalPlan rows) {
+    if (rows instanceof Filter filter) {
+      return removeFilters(filter.child());
+    }
+    return rows instanceof Project || rows instanceof SubqueryAlias || rows instanceof View
+        ? rows.withNewChildren(Seqs.collect(Stream.of(removeFilters(rows.children().head()))))
+        : rows;
   }
 
   /** Fails before the query runs. The commit enforces the same order. */
