@@ -52,3 +52,4 @@ No new test was found to depend on a race. Copies of two cases of `DelayedGroupT
 `BatchOverloadTest` also accepts a late ping's outcome, so on a saturated machine it can pass without reaching its case.
 
 **Changed after that review.** `RowChangeJobTest.takesNoTurnAgainstGroupsBeforeItHasLostAHold` required four rounds, and failed with three on a saturated machine. A round of over 300 ms rightly gets a long hold, so it now requires three. Its check that no turn is taken is unchanged.
+`PurgeTest.isCompleteOnlyIfNoRestoreHasUndoneItsLastRewrite` failed once on a saturated machine. With a restore delayed by 3 s, the purge finished first and was rightly complete, with no value left. The purge's requests now wait for the restore, and both assertions are unchanged.

@@ -36,6 +36,7 @@ import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.testing.ObjectText;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -45,6 +46,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -92,6 +94,9 @@ class PurgeTest extends WarehouseTest {
   private final InstantSource clock = () -> Instant.now().plus(clockOffset);
   private final ObjectStore store = new MemoryObjectStore(clock);
   private Table users;
+
+  /** Whether all requests of the catalog wait for the action of {@link #runAfterCreation}. */
+  private boolean pausesDuringAction;
 
   @ParameterizedTest
   @EnumSource
@@ -571,6 +576,8 @@ class PurgeTest extends WarehouseTest {
   void isCompleteOnlyIfNoRestoreHasUndoneItsLastRewrite(int restoreCount) throws Exception {
     plantAndRemoveValue(Removal.DELETE);
     AtomicInteger remainingCount = new AtomicInteger(restoreCount);
+    // The purge could otherwise read its commit back, and expire the version before the restore.
+    pausesDuringAction = true;
     runAfterEachRewrite(
         () -> {
           if (remainingCount.getAndDecrement() > 0) {
@@ -899,8 +906,26 @@ class PurgeTest extends WarehouseTest {
                                         (result, failure) -> action.run(),
                                         task -> new Thread(task).start()))
                         .copy()
-                    : method.invoke(warehouse, arguments));
+                    : pausesDuringAction && method.getReturnType() == CompletableFuture.class
+                        ? invokeAfter(resultsByKey.values(), warehouse, method, arguments)
+                        : method.invoke(warehouse, arguments));
     catalog = openCatalog(Catalog.builder().setObjectStore(intercepted), clock);
+  }
+
+  private static CompletableFuture<?> invokeAfter(
+      Collection<CompletableFuture<?>> actions,
+      ObjectStore store,
+      Method method,
+      Object[] arguments) {
+    return CompletableFuture.allOf(actions.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(
+            unused -> {
+              try {
+                return (CompletableFuture<?>) method.invoke(store, arguments);
+              } catch (ReflectiveOperationException e) {
+                throw new LinkageError(e.getMessage(), e);
+              }
+            });
   }
 
   private static byte[] readSingleFile(Table source) {
