@@ -22,3 +22,44 @@ All six runs were valid, so every batch and statement committed and the rows wer
 
 Appends and plans are unchanged. Statements take up to twice as long, queries lag further behind the slowest writer, and the tail of upserts is worse in each pair, although the ranges overlap.
 The likely cause is that [turns](bug-nightly-concurrent-merges-starve.md) are served one at a time, and that [holds](bug-nightly-holds-exceed-budget.md) keep to their budget. No change was timed by itself, and no failover was measured.
+
+## The later commit ceac4cc3, with and without a failover
+
+These model-made runs compare 0b923a3e with ceac4cc3 in the same way, first with the command above and then with `--faults kill_server` added.
+The virtual machine's host has other tenants. *CPU wait* is the total time that the machine's cores waited for the host's during a run, and it varied widely.
+
+Without faults, all six runs were valid.
+
+| Figure | 0b923a3e | ceac4cc3 |
+|---|---|---|
+| Java appends, p50 | 0.76, 0.68, 0.59 | 0.57, 0.57, 0.58 |
+| Java appends, p99 | 2.5, 2.1, 2.0 | 1.8, 1.6, 1.7 |
+| Upserts, p50 | 2.32, 1.40, 0.99 | 1.16, 0.91, 1.08 |
+| Upserts, p99 | 10.8, 3.7, 3.8 | 8.6, 2.7, 3.8 |
+| Slowest of three large merges | 46, 51, 31 | 50, 26, 53 |
+| Slowest of three deletes | 21, 17, 20 | 17, 21, 8 |
+| Slowest of six merges of a stream | 35, 32, 11 | 19, 29, 16 |
+| Freshness of a query, p50 | 16.4, 18.1, 6.1 | 15.7, 5.9, 15.7 |
+| Iceberg load and plan, p99 | 1.6, 1.2, 1.3 | 1.1, 1.1, 1.2 |
+| CPU wait | 149, 168, 40 | 120, 6, 38 |
+
+The ranges overlap for upserts, statements and freshness. Appends and plans are faster at ceac4cc3, but its CPU wait was also lower in each pair.
+These runs neither confirm the earlier slowdown nor show that it is gone: 0b923a3e itself was slower than in the first table, and ceac4cc3's large merges and freshness are mostly as slow as those of 66ab24a8.
+
+With `kill_server`, each run kills the two servers in turn. **All three runs of 0b923a3e were invalid**, each with the single violation "Compaction fell behind". All three runs of ceac4cc3 were valid. No call failed in any run.
+
+| Figure | 0b923a3e (invalid) | ceac4cc3 |
+|---|---|---|
+| Slowest append, first outage | 7.6, 2.1, 1.8 | 2.9, 1.9, 2.2 |
+| Slowest append, second outage | 7.6, 2.8, 1.4 | 2.8, 3.0, 2.0 |
+| Slowest upsert batch, first outage | 16.3, 2.9, 5.1 | 3.7, 8.8, 4.2 |
+| Slowest upsert batch, second outage | 16.3, 5.6, 4.3 | 5.8, 8.8, 4.7 |
+| Slowest of three large merges | 42, 49, 18 | 53, 32, 44 |
+| Slowest of three deletes | 16, 11, 7 | 25, 11, 18 |
+| Slowest of six merges of a stream | 31, 18, 12 | 23, 22, 27 |
+| Freshness of a query, p50 | 15.7, 15.7, 3.0 | 15.7, 8.3, 12.3 |
+| Peak file count in the last third | 728, 709, 857 | 395, 630, 515 |
+| CPU wait | 220, 154, 11 | 111, 34, 7 |
+
+A batch counts for an outage if it overlapped the outage or the 5 s after it, so one batch can count for both. At ceac4cc3, the slowest append in a failover took 2.2 to 3.0 s, and the slowest upsert batch 4.7 to 8.8 s.
+Upserts took up to 9.2 s without a fault too. The two commits' ranges overlap for every latency in this table. No cause was measured for any difference.
