@@ -1,5 +1,9 @@
 package io.tablelog.client;
 
+import io.tablelog.client.internal.Internal;
+import io.tablelog.client.internal.commit.DefinitionChecks;
+import io.tablelog.client.internal.commit.PendingCommit;
+import io.tablelog.client.internal.session.TableSession;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.runtime.Futures;
@@ -81,12 +85,14 @@ public final class Append implements TableWrite {
     var unused = commit.close();
   }
 
-  void cancelAdditions(Collection<DataFile> files) {
+  @Internal
+  public void cancelAdditions(Collection<DataFile> files) {
     commit.cancelAdditions(files);
   }
 
   /** An append reads nothing, so its read version only bounds the versions of its predecessors. */
-  CompletableFuture<Committed> commitGroup(List<GroupedBatch> members) {
+  @Internal
+  public CompletableFuture<Committed> commitGroup(List<GroupedBatch> members) {
     return Futures.recoverFailure(
         commit.sendGroup(
             members,

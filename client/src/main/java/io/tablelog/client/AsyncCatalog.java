@@ -4,6 +4,19 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.MapMaker;
+import io.tablelog.client.internal.Internal;
+import io.tablelog.client.internal.catalog.CatalogClient;
+import io.tablelog.client.internal.catalog.TableCreator;
+import io.tablelog.client.internal.catalog.TableUndrop;
+import io.tablelog.client.internal.catalog.Views;
+import io.tablelog.client.internal.commit.FormatUpgrade;
+import io.tablelog.client.internal.migration.MigrationStep;
+import io.tablelog.client.internal.session.PlanCache;
+import io.tablelog.client.internal.session.TableSession;
+import io.tablelog.client.internal.support.ClientSettings;
+import io.tablelog.client.internal.support.ExternalStores;
+import io.tablelog.client.internal.support.Failures;
+import io.tablelog.client.internal.support.StorageCalls;
 import io.tablelog.core.catalog.CatalogLog;
 import io.tablelog.core.catalog.CatalogService;
 import io.tablelog.core.catalog.CatalogState;
@@ -79,7 +92,8 @@ public final class AsyncCatalog {
       new MapMaker().weakValues().makeMap();
 
   /** Creates a catalog whose handles share {@code service}. The catalog adds retries to it. */
-  AsyncCatalog(
+  @Internal
+  public AsyncCatalog(
       Scheduler scheduler, ObjectStore warehouse, TableService service, ClientSettings settings) {
     this(scheduler, warehouse, ServerRouter.createDirect(scheduler, service), settings);
   }
@@ -176,7 +190,8 @@ public final class AsyncCatalog {
   }
 
   /** Also loads a table to which a migration has not added all files yet. */
-  CompletableFuture<AsyncTable> loadAnyTable(String name) {
+  @Internal
+  public CompletableFuture<AsyncTable> loadAnyTable(String name) {
     return loadTable(name, scheduler, /* acceptsLoading= */ true);
   }
 
@@ -203,7 +218,8 @@ public final class AsyncCatalog {
     return readStorage(log::listTableDirectories);
   }
 
-  CatalogLog getCatalogLog() {
+  @Internal
+  public CatalogLog getCatalogLog() {
     return log;
   }
 
@@ -363,7 +379,8 @@ public final class AsyncCatalog {
   }
 
   /** Repeats {@code work} on the store while that is unavailable, for up to the request timeout. */
-  <T> CompletableFuture<T> retryDuringOutage(Supplier<CompletableFuture<T>> work) {
+  @Internal
+  public <T> CompletableFuture<T> retryDuringOutage(Supplier<CompletableFuture<T>> work) {
     return Futures.recoverFailure(
         Failures.callTranslated(work),
         TableUnavailableException.class,
@@ -440,7 +457,8 @@ public final class AsyncCatalog {
                     }));
   }
 
-  long createRequestId() {
+  @Internal
+  public long createRequestId() {
     return scheduler.nextRandomLong();
   }
 
@@ -512,7 +530,8 @@ public final class AsyncCatalog {
   }
 
   /** Runs a read of the warehouse's names until the request timeout. */
-  <T> CompletableFuture<T> readStorage(Supplier<CompletableFuture<T>> read) {
+  @Internal
+  public <T> CompletableFuture<T> readStorage(Supplier<CompletableFuture<T>> read) {
     if (isClosed) {
       return CompletableFuture.failedFuture(new IllegalStateException("The catalog is closed"));
     }
@@ -533,7 +552,8 @@ public final class AsyncCatalog {
         () -> names.whenComplete((listed, failure) -> deadline.cancelTask()));
   }
 
-  static CompletableFuture<ReadResponse> readHead(TableService service, String name) {
+  @Internal
+  public static CompletableFuture<ReadResponse> readHead(TableService service, String name) {
     return Failures.callTranslated(
         () ->
             service.readSnapshot(
@@ -541,11 +561,13 @@ public final class AsyncCatalog {
   }
 
   /** Makes the existing handles of the directory {@code name} read at least {@code version}. */
-  void recordVersion(String name, long version) {
+  @Internal
+  public void recordVersion(String name, long version) {
     highestVersions.getOrDefault(name, new AtomicLong()).accumulateAndGet(version, Math::max);
   }
 
-  TableNotFoundException createNotFoundException(String name) {
+  @Internal
+  public TableNotFoundException createNotFoundException(String name) {
     String suffix =
         log.getKnownState()
             .findRenamedTable(name)
@@ -559,21 +581,25 @@ public final class AsyncCatalog {
     return settings.requestTimeout();
   }
 
-  Duration getLeaseTimeout() {
+  @Internal
+  public Duration getLeaseTimeout() {
     return settings.leaseTimeout();
   }
 
-  CompletableFuture<HeldLease> openTransactionLease(LeaseTarget target, Duration timeout) {
+  @Internal
+  public CompletableFuture<HeldLease> openTransactionLease(LeaseTarget target, Duration timeout) {
     return Failures.callTranslated(
         () -> leases.openLease(target, HeldLease.Kind.TRANSACTION, timeout));
   }
 
-  StorageCalls createStorageCalls() {
+  @Internal
+  public StorageCalls createStorageCalls() {
     return new StorageCalls(scheduler, settings.requestTimeout());
   }
 
   /** Returns, by address, a service that uses only that server. */
-  Map<String, TableService> createMemberServices() {
+  @Internal
+  public Map<String, TableService> createMemberServices() {
     return router.createMemberServices(settings.requestTimeout(), this::describeDelay);
   }
 
@@ -581,7 +607,8 @@ public final class AsyncCatalog {
     return new TableCreator(this, scheduler, createService(scheduler), table);
   }
 
-  CatalogClient createClient() {
+  @Internal
+  public CatalogClient createClient() {
     return new CatalogClient(this, log, createService(scheduler));
   }
 
@@ -611,7 +638,8 @@ public final class AsyncCatalog {
                     + " or from a server");
   }
 
-  TableSession createSession(
+  @Internal
+  public TableSession createSession(
       String name,
       LeaseTarget target,
       long version,

@@ -4,6 +4,19 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import io.tablelog.client.internal.Internal;
+import io.tablelog.client.internal.commit.DefinitionChecks;
+import io.tablelog.client.internal.commit.FilePresence;
+import io.tablelog.client.internal.commit.FormatUpgrade;
+import io.tablelog.client.internal.commit.KeyPromotion;
+import io.tablelog.client.internal.commit.PendingCommit;
+import io.tablelog.client.internal.commit.RestoreJob;
+import io.tablelog.client.internal.session.BatchHistory;
+import io.tablelog.client.internal.session.ChangeReader;
+import io.tablelog.client.internal.session.RestoreHistory;
+import io.tablelog.client.internal.session.TableSession;
+import io.tablelog.client.internal.support.ExternalStores;
+import io.tablelog.client.internal.support.Failures;
 import io.tablelog.core.cleanup.ErasureSchedule;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
@@ -77,7 +90,8 @@ public final class AsyncTable {
   }
 
   /** Returns a handle for reading the versions of an earlier {@code incarnation}. */
-  AsyncTable openIncarnation(long incarnation) {
+  @Internal
+  public AsyncTable openIncarnation(long incarnation) {
     LeaseTarget target =
         new LeaseTarget(session.getScheduler(), session.getService(), getDirectory(), incarnation);
     // No definition has version 0, so the first read replaces this one.
@@ -336,11 +350,13 @@ public final class AsyncTable {
     return getSnapshot(Duration.ZERO).thenAccept(head -> {});
   }
 
-  TableSession getSession() {
+  @Internal
+  public TableSession getSession() {
     return session;
   }
 
-  RotatingLease createRotatingLease(String label) {
+  @Internal
+  public RotatingLease createRotatingLease(String label) {
     return new RotatingLease(leases, session.getLeaseTarget(), getLeaseTimeout(), label);
   }
 
@@ -427,7 +443,8 @@ public final class AsyncTable {
     return commitExistingFiles(template.build(), files, batch, operation, check);
   }
 
-  CompletableFuture<Committed> commitExistingFiles(
+  @Internal
+  public CompletableFuture<Committed> commitExistingFiles(
       CommitRequest template,
       FileList files,
       BatchId batch,

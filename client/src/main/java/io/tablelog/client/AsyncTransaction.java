@@ -5,6 +5,18 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
+import io.tablelog.client.internal.Internal;
+import io.tablelog.client.internal.commit.DefinitionChecks;
+import io.tablelog.client.internal.commit.HoldState;
+import io.tablelog.client.internal.commit.KeyPromotion;
+import io.tablelog.client.internal.commit.PendingCommit;
+import io.tablelog.client.internal.commit.TurnState;
+import io.tablelog.client.internal.session.BatchHistory;
+import io.tablelog.client.internal.session.ChangeReader;
+import io.tablelog.client.internal.session.DefinitionCondition;
+import io.tablelog.client.internal.session.StatisticsLoader;
+import io.tablelog.client.internal.session.TableSession;
+import io.tablelog.client.internal.support.Failures;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.DisjunctionIndex;
 import io.tablelog.core.expression.PartitionPredicates;
@@ -152,7 +164,8 @@ public final class AsyncTransaction {
     setSchemaChanges(changes, /* provesNotNull= */ false);
   }
 
-  void setSchemaChanges(List<SchemaChange> changes, boolean provesNotNull) {
+  @Internal
+  public void setSchemaChanges(List<SchemaChange> changes, boolean provesNotNull) {
     synchronized (commit) {
       commit.checkModifiable();
       TableDefinition altered =
@@ -482,11 +495,13 @@ public final class AsyncTransaction {
     return commit.close();
   }
 
-  void addRestoredFiles(Collection<DataFile> files) {
+  @Internal
+  public void addRestoredFiles(Collection<DataFile> files) {
     commit.addRestoredFiles(files);
   }
 
-  void setRestoredVersion(long version) {
+  @Internal
+  public void setRestoredVersion(long version) {
     synchronized (commit) {
       restoredVersion = version;
     }
@@ -515,7 +530,8 @@ public final class AsyncTransaction {
     }
   }
 
-  void recordCompactionScan(BoundPredicate predicate) {
+  @Internal
+  public void recordCompactionScan(BoundPredicate predicate) {
     synchronized (commit) {
       commit.checkModifiable();
       checkState(

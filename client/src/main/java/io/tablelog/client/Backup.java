@@ -2,9 +2,18 @@ package io.tablelog.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
-import static io.tablelog.client.Blocking.awaitResult;
+import static io.tablelog.client.internal.support.Blocking.awaitResult;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.client.internal.Internal;
+import io.tablelog.client.internal.backup.CopyPass;
+import io.tablelog.client.internal.backup.FormerReplicas;
+import io.tablelog.client.internal.backup.ObjectCopier;
+import io.tablelog.client.internal.catalog.NamedVersions;
+import io.tablelog.client.internal.replica.Replica;
+import io.tablelog.client.internal.support.Blocking;
+import io.tablelog.client.internal.support.Failures;
+import io.tablelog.client.internal.support.MissingObjects;
 import io.tablelog.core.catalog.DirectoryHead;
 import io.tablelog.core.cleanup.ReplicaSweep;
 import io.tablelog.core.engine.TableEngine;
@@ -72,7 +81,8 @@ public final class Backup implements AutoCloseable {
 
   private Runnable updateFormerReplicas = () -> {};
 
-  Backup(Catalog source, Replica replica) {
+  @Internal
+  public Backup(Catalog source, Replica replica) {
     this.source = source;
     this.replica = replica;
   }
@@ -144,7 +154,8 @@ public final class Backup implements AutoCloseable {
   }
 
   /** Like {@link #copyChanges}, but writes nothing to the source. */
-  void copyWithoutPin() {
+  @Internal
+  public void copyWithoutPin() {
     var unused = copyToHead();
     createSweep().run();
   }

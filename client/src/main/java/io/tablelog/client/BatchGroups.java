@@ -1,5 +1,11 @@
 package io.tablelog.client;
 
+import io.tablelog.client.internal.Internal;
+import io.tablelog.client.internal.session.BatchHistory;
+import io.tablelog.client.internal.session.TableSession;
+import io.tablelog.client.internal.session.WriterListing;
+import io.tablelog.client.internal.support.Blocking;
+import io.tablelog.client.internal.support.Failures;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.message.ReadRequest;
@@ -13,7 +19,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** The calls for groups of batches that need no transaction. Internal to Tablelog's modules. */
+/** The calls for groups of batches that need no transaction. */
+@Internal
 public final class BatchGroups {
   private BatchGroups() {}
 

@@ -2,6 +2,7 @@ package io.tablelog.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tablelog.client.internal.Internal;
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.GroupMember;
@@ -19,8 +20,8 @@ import java.io.Serializable;
  *     characters; empty for none. The same batch with another source id is an error, not a retry.
  */
 public record BatchId(String writerId, long batchNumber, String sourceId) implements Serializable {
-  static final String GENERATED_PREFIX = "tablelog:";
-  static final int MAX_WRITER_ID_LENGTH = 256;
+  @Internal public static final String GENERATED_PREFIX = "tablelog:";
+  @Internal public static final int MAX_WRITER_ID_LENGTH = 256;
   private static final int MAX_SOURCE_ID_LENGTH = 1024;
 
   public BatchId {
@@ -52,20 +53,24 @@ public record BatchId(String writerId, long batchNumber, String sourceId) implem
     return isGenerated(writerId);
   }
 
-  static boolean isGenerated(String writerId) {
+  @Internal
+  public static boolean isGenerated(String writerId) {
     return writerId.startsWith(GENERATED_PREFIX);
   }
 
-  static BatchId generateBatchId(String uniqueName, long batchNumber) {
+  @Internal
+  public static BatchId generateBatchId(String uniqueName, long batchNumber) {
     return new BatchId(GENERATED_PREFIX + uniqueName, batchNumber, "");
   }
 
-  static BatchId fromEntry(Entry entry) {
+  @Internal
+  public static BatchId fromEntry(Entry entry) {
     return new BatchId(
         entry.getBatch().getWriterId(), entry.getBatch().getBatchNumber(), entry.getSourceId());
   }
 
-  static BatchId fromMember(GroupMember member) {
+  @Internal
+  public static BatchId fromMember(GroupMember member) {
     return new BatchId(member.getWriterId(), member.getBatchNumber(), member.getSourceId());
   }
 
@@ -73,7 +78,8 @@ public record BatchId(String writerId, long batchNumber, String sourceId) implem
     checkText("sourceId", sourceId, MAX_SOURCE_ID_LENGTH);
   }
 
-  BatchKey toKey(long incarnation) {
+  @Internal
+  public BatchKey toKey(long incarnation) {
     return BatchKey.newBuilder()
         .setIncarnation(incarnation)
         .setWriterId(writerId)

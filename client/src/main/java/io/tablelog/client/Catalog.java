@@ -1,6 +1,13 @@
 package io.tablelog.client;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.client.internal.Internal;
+import io.tablelog.client.internal.catalog.TableCreator;
+import io.tablelog.client.internal.connection.LocalEngines;
+import io.tablelog.client.internal.sequencing.SequencerClient;
+import io.tablelog.client.internal.support.Blocking;
+import io.tablelog.client.internal.support.ExternalStores;
+import io.tablelog.client.internal.support.Failures;
 import io.tablelog.core.catalog.EntryRepair;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
@@ -325,7 +332,9 @@ public final class Catalog implements AutoCloseable {
     visitSourceFiles(name, visitor, commitFile -> {});
   }
 
-  void visitSourceFiles(String name, Consumer<String> visitor, Consumer<String> commitVisitor) {
+  @Internal
+  public void visitSourceFiles(
+      String name, Consumer<String> visitor, Consumer<String> commitVisitor) {
     TableEngine engine = getEngine(resolveDirectory(name));
     try (ExternalStores stores = openExternalStores()) {
       Blocking.awaitResult(
@@ -341,7 +350,8 @@ public final class Catalog implements AutoCloseable {
     }
   }
 
-  ExternalStores openExternalStores() {
+  @Internal
+  public ExternalStores openExternalStores() {
     return new ExternalStores(environment);
   }
 
@@ -399,7 +409,8 @@ public final class Catalog implements AutoCloseable {
     }
   }
 
-  SequencerClient getSequencers() {
+  @Internal
+  public SequencerClient getSequencers() {
     return sequencers;
   }
 
@@ -408,7 +419,8 @@ public final class Catalog implements AutoCloseable {
     return engines.getPool();
   }
 
-  TableEngine getEngine(String name) {
+  @Internal
+  public TableEngine getEngine(String name) {
     return engines.getPool().getEngine(name);
   }
 
@@ -442,7 +454,8 @@ public final class Catalog implements AutoCloseable {
     }
   }
 
-  Optional<String> findLostSourceCommit(String directory, ExternalStores stores) {
+  @Internal
+  public Optional<String> findLostSourceCommit(String directory, ExternalStores stores) {
     return Blocking.awaitResult(
         Failures.callTranslated(
             () -> DeltaLogOwnership.findLostCommit(getEngine(directory), stores::getDirectory)));

@@ -1,6 +1,7 @@
 package io.tablelog.client;
 
 import com.google.common.collect.ImmutableList;
+import io.tablelog.client.internal.Internal;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.message.HoldResponse;
@@ -20,7 +21,8 @@ public final class CommitConflictException extends CommitRefusedException {
   private final HoldResponse hold;
   private final boolean hasUnreadPredecessor;
 
-  CommitConflictException(Refusal refusal) {
+  @Internal
+  public CommitConflictException(Refusal refusal) {
     super(refusal.getMessage());
     this.conflictingVersion = refusal.getVersion();
     this.conflictingFiles = ImmutableList.copyOf(FileList.fromBytes(refusal.getFiles()));
@@ -56,7 +58,8 @@ public final class CommitConflictException extends CommitRefusedException {
     return hold;
   }
 
-  static CommitConflictException reportRename(String name) {
+  @Internal
+  public static CommitConflictException reportRename(String name) {
     return new CommitConflictException(
         Refusal.newBuilder().setMessage("A concurrent rename has moved the name " + name).build());
   }

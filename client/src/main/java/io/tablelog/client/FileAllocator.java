@@ -1,5 +1,6 @@
 package io.tablelog.client;
 
+import io.tablelog.client.internal.Internal;
 import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.runtime.Scheduler;
@@ -24,7 +25,8 @@ public final class FileAllocator implements Serializable {
 
   private final transient @Nullable Scheduler scheduler;
 
-  FileAllocator(Upload upload, Scheduler scheduler) {
+  @Internal
+  public FileAllocator(Upload upload, Scheduler scheduler) {
     this.upload = upload;
     this.tag = scheduler.createUniqueId().substring(0, TAG_DIGIT_COUNT);
     this.scheduler = scheduler;
@@ -48,7 +50,8 @@ public final class FileAllocator implements Serializable {
     return upload.leaseId();
   }
 
-  boolean hasAllocated(String path) {
+  @Internal
+  public boolean hasAllocated(String path) {
     return path.startsWith(upload.createDataKey("", "")) && path.contains(tag + ".");
   }
 

@@ -1,10 +1,13 @@
 package io.tablelog.client;
 
+import io.tablelog.client.internal.Internal;
+
 /** Another batch committed files of the same {@link FileAllocator}, or imported the location. */
 public final class FilesAlreadyAddedException extends CommitRefusedException {
   private static final long serialVersionUID = 1;
 
-  FilesAlreadyAddedException(String message) {
+  @Internal
+  public FilesAlreadyAddedException(String message) {
     super(message);
   }
 }

@@ -1,6 +1,7 @@
 package io.tablelog.client;
 
 import com.google.common.collect.ImmutableSortedMap;
+import io.tablelog.client.internal.Internal;
 import io.tablelog.core.message.Refusal;
 import java.util.Map;
 
@@ -15,7 +16,8 @@ public final class GroupRefusedException extends CommitRefusedException {
   private final ImmutableSortedMap<Integer, Committed> duplicates;
   private final ImmutableSortedMap<Integer, RuntimeException> failures;
 
-  GroupRefusedException(
+  @Internal
+  public GroupRefusedException(
       Refusal refusal,
       Map<Integer, Committed> duplicates,
       Map<Integer, RuntimeException> failures) {
@@ -41,7 +43,8 @@ public final class GroupRefusedException extends CommitRefusedException {
     return failures;
   }
 
-  Refusal getRefusal() {
+  @Internal
+  public Refusal getRefusal() {
     return refusal;
   }
 }

@@ -1,5 +1,6 @@
 package io.tablelog.client;
 
+import io.tablelog.client.internal.Internal;
 import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.format.Predecessor;
 import io.tablelog.core.schema.Utf8Text;
@@ -31,7 +32,8 @@ public final class GroupedBatch {
             .setOperation(operation));
   }
 
-  static GroupedBatch fromProto(GroupMember member) {
+  @Internal
+  public static GroupedBatch fromProto(GroupMember member) {
     var unused = BatchId.fromMember(member);
     return new GroupedBatch(member.toBuilder().clearAppendedRowCount());
   }
@@ -106,7 +108,8 @@ public final class GroupedBatch {
     return proto.getSerializedSize();
   }
 
-  GroupMember toProto() {
+  @Internal
+  public GroupMember toProto() {
     return proto;
   }
 

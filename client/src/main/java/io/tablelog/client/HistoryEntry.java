@@ -1,5 +1,6 @@
 package io.tablelog.client;
 
+import io.tablelog.client.internal.Internal;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.format.TableDefinitionProto;
@@ -57,7 +58,8 @@ public record HistoryEntry(
     IMPORT
   }
 
-  static HistoryEntry of(TimestampedEntry timestamped) {
+  @Internal
+  public static HistoryEntry of(TimestampedEntry timestamped) {
     Entry entry = timestamped.getEntry();
     Optional<TableDefinitionProto> definition =
         entry.hasCreate()

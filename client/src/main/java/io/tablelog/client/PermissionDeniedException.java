@@ -1,5 +1,7 @@
 package io.tablelog.client;
 
+import io.tablelog.client.internal.Internal;
+
 /**
  * A server rejected the token, the token lacks the right, the server has another warehouse, or the
  * storage role may not record a table's change in the catalog. This says nothing about earlier
@@ -8,7 +10,8 @@ package io.tablelog.client;
 public final class PermissionDeniedException extends TablelogException {
   private static final long serialVersionUID = 1;
 
-  PermissionDeniedException(String message) {
+  @Internal
+  public PermissionDeniedException(String message) {
     super(message, null);
   }
 }

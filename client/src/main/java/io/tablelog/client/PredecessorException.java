@@ -1,5 +1,7 @@
 package io.tablelog.client;
 
+import io.tablelog.client.internal.Internal;
+
 /**
  * The writer's highest committed batch is not the {@link PreviousBatch} that the batch names, or
  * has a higher number than a change batch.
@@ -9,7 +11,8 @@ public final class PredecessorException extends CommitRefusedException {
 
   private final boolean isMissing;
 
-  PredecessorException(String message, boolean isMissing) {
+  @Internal
+  public PredecessorException(String message, boolean isMissing) {
     super(message);
     this.isMissing = isMissing;
   }

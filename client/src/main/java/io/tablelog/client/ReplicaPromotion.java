@@ -2,9 +2,10 @@ package io.tablelog.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
-import static io.tablelog.client.Blocking.awaitResult;
+import static io.tablelog.client.internal.support.Blocking.awaitResult;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.client.internal.replica.Replica;
 import io.tablelog.core.catalog.CatalogLog;
 import io.tablelog.core.catalog.CatalogState;
 import io.tablelog.core.catalog.DirectoryHead;

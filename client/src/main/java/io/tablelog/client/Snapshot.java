@@ -2,6 +2,10 @@ package io.tablelog.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tablelog.client.internal.Internal;
+import io.tablelog.client.internal.session.PlanPage;
+import io.tablelog.client.internal.session.TableSession;
+import io.tablelog.client.internal.support.Blocking;
 import io.tablelog.core.catalog.DirectoryHead;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
@@ -35,7 +39,8 @@ public final class Snapshot {
   /** Throws unless a total may decide a write. */
   private final Runnable totalsCheck;
 
-  Snapshot(
+  @Internal
+  public Snapshot(
       TableSession session,
       ReadResponse description,
       TableDefinition definition,
@@ -182,11 +187,13 @@ public final class Snapshot {
         .map(MigrationSource::getRoot);
   }
 
-  Optional<MigrationSource> findSource() {
+  @Internal
+  public Optional<MigrationSource> findSource() {
     return description.hasSource() ? Optional.of(description.getSource()) : Optional.empty();
   }
 
-  TableSession getSession() {
+  @Internal
+  public TableSession getSession() {
     return session;
   }
 
@@ -202,7 +209,8 @@ public final class Snapshot {
     return new Snapshot(session, description, definition, statistics, scanListener, check);
   }
 
-  BoundPredicate bindPredicate(Predicate predicate) {
+  @Internal
+  public BoundPredicate bindPredicate(Predicate predicate) {
     return predicate.bindToSchema(definition.getSchema());
   }
 

@@ -1,5 +1,8 @@
 package io.tablelog.client;
 
+import io.tablelog.client.internal.Internal;
+import io.tablelog.client.internal.session.IncarnationChain;
+import io.tablelog.client.internal.support.Blocking;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;
 import io.tablelog.core.expression.BoundPredicate;
@@ -34,7 +37,8 @@ public final class Table {
   private final Catalog catalog;
   private final IncarnationChain incarnations;
 
-  Table(AsyncTable table, Catalog catalog) {
+  @Internal
+  public Table(AsyncTable table, Catalog catalog) {
     this(new IncarnationChain(table, List.of()), catalog);
   }
 

@@ -2,6 +2,13 @@ package io.tablelog.client;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.tablelog.client.internal.Internal;
+import io.tablelog.client.internal.commit.DefinitionChecks;
+import io.tablelog.client.internal.commit.PendingCommit;
+import io.tablelog.client.internal.migration.MigrationStep;
+import io.tablelog.client.internal.session.TableSession;
+import io.tablelog.client.internal.support.Blocking;
+import io.tablelog.client.internal.support.ExternalStores;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.PredicateCodec;
@@ -45,7 +52,8 @@ public final class TableCreation implements TableWrite {
   /** The default checks, one for each recorded read. Guarded by the lock of {@link #commit}. */
   private final List<DefinitionCheck> replacedFieldChecks = new ArrayList<>();
 
-  TableCreation(
+  @Internal
+  public TableCreation(
       AsyncCatalog catalog,
       TableSession session,
       HeldLease lease,
@@ -170,7 +178,8 @@ public final class TableCreation implements TableWrite {
     Blocking.awaitRelease(closeAsync());
   }
 
-  MigrationStep toMigrationStep() {
+  @Internal
+  public MigrationStep toMigrationStep() {
     synchronized (commit) {
       return new MigrationStep(session, commit, request.clone());
     }

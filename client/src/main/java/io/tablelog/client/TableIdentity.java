@@ -1,5 +1,9 @@
 package io.tablelog.client;
 
+import io.tablelog.client.internal.session.BatchHistory;
+import io.tablelog.client.internal.session.TableSession;
+import io.tablelog.client.internal.support.Blocking;
+import io.tablelog.client.internal.support.Failures;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.FormerIdentity;
 import io.tablelog.core.log.LogCache;

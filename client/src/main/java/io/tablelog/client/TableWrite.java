@@ -1,5 +1,6 @@
 package io.tablelog.client;
 
+import io.tablelog.client.internal.support.Blocking;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
 import java.util.Collection;

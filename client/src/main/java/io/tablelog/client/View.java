@@ -3,6 +3,7 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSortedMap;
+import io.tablelog.client.internal.Internal;
 import io.tablelog.core.format.ViewEntry;
 import io.tablelog.core.schema.Utf8Text;
 import io.tablelog.core.service.TableNames;
@@ -24,11 +25,13 @@ public record View(String name, String dialect, String sql, Map<String, String> 
     properties = ImmutableSortedMap.copyOf(properties);
   }
 
-  static View fromEntry(ViewEntry entry) {
+  @Internal
+  public static View fromEntry(ViewEntry entry) {
     return new View(entry.getName(), entry.getDialect(), entry.getSql(), entry.getPropertiesMap());
   }
 
-  ViewEntry toEntry(long id) {
+  @Internal
+  public ViewEntry toEntry(long id) {
     return ViewEntry.newBuilder()
         .setName(name)
         .setId(id)

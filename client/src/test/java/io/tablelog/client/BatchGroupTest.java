@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.collect.Maps;
+import io.tablelog.client.internal.support.Blocking;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.message.CommitRequest;

@@ -1,5 +1,6 @@
 package io.tablelog.client;
 
+import io.tablelog.client.internal.support.ClientSettings;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.message.ChangesRequest;

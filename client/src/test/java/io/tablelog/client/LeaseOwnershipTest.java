@@ -3,6 +3,10 @@ package io.tablelog.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tablelog.client.internal.connection.LocalEngines;
+import io.tablelog.client.internal.sequencing.SequencerClient;
+import io.tablelog.client.internal.support.Blocking;
+import io.tablelog.client.internal.support.ClientSettings;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.file.DataFile;

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Closer;
 import com.google.common.reflect.Reflection;
+import io.tablelog.client.internal.catalog.NamedVersions;
+import io.tablelog.client.internal.catalog.TablePredecessors;
+import io.tablelog.client.internal.replica.Replica;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;

@@ -4,6 +4,8 @@ import static io.tablelog.client.TestFiles.appendFiles;
 import static io.tablelog.client.TestFiles.hasTag;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tablelog.client.internal.session.PlanCache;
+import io.tablelog.client.internal.session.TableSession;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.expression.PredicateCodec;

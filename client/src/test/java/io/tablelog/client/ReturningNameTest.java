@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.client.internal.catalog.NamedVersions;
+import io.tablelog.client.internal.catalog.TablePredecessors;
 import io.tablelog.core.catalog.LegacyCatalogEntries;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.format.DirectoryEntry;

@@ -2,6 +2,7 @@ package io.tablelog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tablelog.client.internal.support.ClientSettings;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.part.PartCache;
 import io.tablelog.core.routing.ServerRouter;

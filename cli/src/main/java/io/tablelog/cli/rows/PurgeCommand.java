@@ -6,7 +6,7 @@ import static io.tablelog.cli.framework.Quantities.formatCount;
 import io.tablelog.cli.framework.CommandFailedException;
 import io.tablelog.cli.table.DialectOption;
 import io.tablelog.client.Catalog;
-import io.tablelog.client.NamedVersions;
+import io.tablelog.client.internal.catalog.NamedVersions;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.ErasureDelay;
 import io.tablelog.core.expression.Predicate;

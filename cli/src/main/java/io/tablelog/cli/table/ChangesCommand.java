@@ -7,7 +7,7 @@ import com.google.common.collect.Lists;
 import io.tablelog.cli.framework.RowPrinter;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
-import io.tablelog.client.TablePredecessors;
+import io.tablelog.client.internal.catalog.TablePredecessors;
 import io.tablelog.core.schema.Field;
 import io.tablelog.jobs.feed.ChangeFeed;
 import io.tablelog.jobs.feed.ChangedRow;

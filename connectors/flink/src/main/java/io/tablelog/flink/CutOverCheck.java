@@ -2,8 +2,8 @@ package io.tablelog.flink;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.tablelog.client.MigrationStep;
 import io.tablelog.client.Snapshot;
+import io.tablelog.client.internal.migration.MigrationStep;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
-import io.tablelog.client.TablePredecessors;
+import io.tablelog.client.internal.catalog.TablePredecessors;
 import io.tablelog.core.expression.Predicates;
 import java.time.Duration;
 import java.util.List;

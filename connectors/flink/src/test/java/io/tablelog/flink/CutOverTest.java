@@ -3,7 +3,7 @@ package io.tablelog.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tablelog.client.MigrationStep;
+import io.tablelog.client.internal.migration.MigrationStep;
 import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.format.StreamPosition;
 import java.io.DataInputStream;

@@ -2,8 +2,8 @@ package io.tablelog.spark;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tablelog.client.MigrationStep;
 import io.tablelog.client.Snapshot;
+import io.tablelog.client.internal.migration.MigrationStep;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.schema.TableDefinition;

@@ -1,10 +1,10 @@
 package io.tablelog.maintenance;
 
 import io.tablelog.client.Catalog;
-import io.tablelog.client.FormerDrops;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.client.TableUnavailableException;
 import io.tablelog.client.TablelogException;
+import io.tablelog.client.internal.catalog.FormerDrops;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,8 +1,8 @@
 package io.tablelog.maintenance;
 
 import io.tablelog.client.Catalog;
-import io.tablelog.client.SourceErasure;
 import io.tablelog.client.TablelogException;
+import io.tablelog.client.internal.migration.SourceErasure;
 import io.tablelog.core.cleanup.ErasureDelay;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.tablelog.maintenance;
 
-import io.tablelog.client.MissingObjects;
+import io.tablelog.client.internal.support.MissingObjects;
 import java.util.function.Supplier;
 
 /** Runs the steps of a purge, which hold no pin, because that would delay other purges. */

@@ -1,9 +1,9 @@
 package io.tablelog.migration;
 
 import com.google.common.collect.Streams;
-import io.tablelog.client.MigrationStep;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
+import io.tablelog.client.internal.migration.MigrationStep;
 import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.migration.source.SourceStorage;

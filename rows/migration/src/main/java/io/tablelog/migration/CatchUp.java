@@ -8,8 +8,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Sets;
 import io.tablelog.client.Catalog;
-import io.tablelog.client.MigrationStep;
 import io.tablelog.client.Snapshot;
+import io.tablelog.client.internal.migration.MigrationStep;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.format.MigrationSource.Phase;

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
-import io.tablelog.client.ExternalStores;
+import io.tablelog.client.internal.support.ExternalStores;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.schema.Field;

@@ -2,7 +2,7 @@ package io.tablelog.migration;
 
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
-import io.tablelog.client.ScratchDirectory;
+import io.tablelog.client.internal.support.ScratchDirectory;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.migration.source.SourceFile;
 import io.tablelog.parquet.deletion.DeletionVectorCodec;

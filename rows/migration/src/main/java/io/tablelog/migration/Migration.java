@@ -2,10 +2,10 @@ package io.tablelog.migration;
 
 import io.delta.kernel.exceptions.KernelException;
 import io.tablelog.client.Catalog;
-import io.tablelog.client.MigrationStep;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.client.TablelogException;
+import io.tablelog.client.internal.migration.MigrationStep;
 import io.tablelog.core.format.MigrationSource;
 import io.tablelog.migration.source.SourceStorage;
 import io.tablelog.parquet.store.FileStores;

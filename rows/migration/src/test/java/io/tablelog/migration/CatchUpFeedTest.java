@@ -4,11 +4,11 @@ import static io.tablelog.migration.DeltaTestSource.createColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tablelog.client.MigrationStep;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.client.VersionUnavailableException;
+import io.tablelog.client.internal.migration.MigrationStep;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.MigrationSource;

@@ -1,8 +1,8 @@
 package io.tablelog.sequencer;
 
 import io.tablelog.client.GroupedBatch;
-import io.tablelog.client.SequencerClient;
 import io.tablelog.client.Table;
+import io.tablelog.client.internal.sequencing.SequencerClient;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.protocol.Wire;
 import java.util.Map;

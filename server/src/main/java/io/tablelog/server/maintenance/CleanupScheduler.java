@@ -3,7 +3,7 @@ package io.tablelog.server.maintenance;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
-import io.tablelog.client.ExternalStores;
+import io.tablelog.client.internal.support.ExternalStores;
 import io.tablelog.core.catalog.CatalogService;
 import io.tablelog.core.catalog.RenameRule;
 import io.tablelog.core.cleanup.Cleaner;

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
 import io.tablelog.client.Catalog;
-import io.tablelog.client.SequencerClient;
+import io.tablelog.client.internal.sequencing.SequencerClient;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.protocol.BatchRequest;

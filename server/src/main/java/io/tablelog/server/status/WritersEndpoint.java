@@ -2,10 +2,10 @@ package io.tablelog.server.status;
 
 import io.tablelog.client.AsyncCatalog;
 import io.tablelog.client.AsyncTable;
-import io.tablelog.client.ServiceCatalogs;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.client.TablelogException;
 import io.tablelog.client.WriterInfo;
+import io.tablelog.client.internal.connection.ServiceCatalogs;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.Right;

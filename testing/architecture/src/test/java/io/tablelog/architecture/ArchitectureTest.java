@@ -103,9 +103,17 @@ class ArchitectureTest {
     modulesByPackage.forEach((name, modules) -> assertThat(modules).as(name).hasSize(1));
   }
 
+  /** The client's API delegates to its internal packages, which use the API's value types. */
   @Test
   void hasNoPackageCycles() {
-    slices().matching("io.tablelog.(**)").should().beFreeOfCycles().check(classes);
+    slices()
+        .matching("io.tablelog.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(
+            resideInAPackage("io.tablelog.client"),
+            resideInAPackage("io.tablelog.client.internal.."))
+        .check(classes);
   }
 
   @Test

@@ -99,6 +99,7 @@ final class PublicApi {
   /** Returns the accessible members that {@code type} declares, or inherits within Tablelog. */
   static Stream<JavaMember> listMembers(JavaClass type) {
     return type.getAllMembers().stream()
+        .filter(member -> !member.isAnnotatedWith("io.tablelog.client.internal.Internal"))
         .filter(PublicApi::isAccessible)
         .filter(
             member ->

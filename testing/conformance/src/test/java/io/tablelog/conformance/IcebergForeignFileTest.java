@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.Append;
 import io.tablelog.client.Catalog;
-import io.tablelog.client.MigrationStep;
 import io.tablelog.client.PermissionDeniedException;
 import io.tablelog.client.Table;
 import io.tablelog.client.VersionUnavailableException;
+import io.tablelog.client.internal.migration.MigrationStep;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.schema.PrimitiveType;

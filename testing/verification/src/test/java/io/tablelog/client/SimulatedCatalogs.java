@@ -1,5 +1,6 @@
 package io.tablelog.client;
 
+import io.tablelog.client.internal.support.ClientSettings;
 import io.tablelog.core.cleanup.AdoptedFiles;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.CleanupResult;

@@ -1,6 +1,6 @@
 package io.tablelog.spark.checkpoint;
 
-import io.tablelog.client.ScratchDirectory;
+import io.tablelog.client.internal.support.ScratchDirectory;
 import io.tablelog.spark.session.TableFiles;
 import java.io.BufferedOutputStream;
 import java.io.File;

@@ -1,6 +1,6 @@
 package io.tablelog.spark.parquet;
 
-import io.tablelog.client.ExternalStores;
+import io.tablelog.client.internal.support.ExternalStores;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.Field;

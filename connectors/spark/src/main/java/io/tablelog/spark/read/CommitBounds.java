@@ -6,7 +6,7 @@ import com.google.common.collect.Iterables;
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
-import io.tablelog.client.TablePredecessors;
+import io.tablelog.client.internal.catalog.TablePredecessors;
 import io.tablelog.spark.option.OptionSpec;
 import java.time.Instant;
 import java.util.Optional;

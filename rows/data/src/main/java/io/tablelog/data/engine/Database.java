@@ -2,7 +2,7 @@ package io.tablelog.data.engine;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.tablelog.client.ScratchDirectory;
+import io.tablelog.client.internal.support.ScratchDirectory;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.write.WriterOptions;

@@ -1,7 +1,7 @@
 package io.tablelog.data.engine;
 
-import io.tablelog.client.ScratchDirectory;
 import io.tablelog.client.TablelogException;
+import io.tablelog.client.internal.support.ScratchDirectory;
 import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;

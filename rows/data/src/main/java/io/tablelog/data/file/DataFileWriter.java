@@ -4,8 +4,8 @@ import static io.tablelog.data.engine.Sql.quoteName;
 import static io.tablelog.data.engine.Sql.quoteText;
 
 import io.tablelog.client.FileAllocator;
-import io.tablelog.client.ScratchDirectory;
 import io.tablelog.client.Table;
+import io.tablelog.client.internal.support.ScratchDirectory;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;

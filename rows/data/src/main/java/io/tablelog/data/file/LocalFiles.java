@@ -6,9 +6,9 @@ import static io.tablelog.data.engine.Sql.quoteText;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
-import io.tablelog.client.ExternalStores;
-import io.tablelog.client.ScratchDirectory;
 import io.tablelog.client.Table;
+import io.tablelog.client.internal.support.ExternalStores;
+import io.tablelog.client.internal.support.ScratchDirectory;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;

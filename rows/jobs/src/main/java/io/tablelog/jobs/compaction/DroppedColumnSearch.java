@@ -1,8 +1,8 @@
 package io.tablelog.jobs.compaction;
 
-import io.tablelog.client.MigrationStep;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
+import io.tablelog.client.internal.migration.MigrationStep;
 import io.tablelog.core.cleanup.ColumnDrop;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.MarkerFiles;

@@ -1,10 +1,10 @@
 package io.tablelog.jobs.feed;
 
 import com.google.common.collect.Sets;
-import io.tablelog.client.MigrationStep;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.client.VersionUnavailableException;
+import io.tablelog.client.internal.migration.MigrationStep;
 import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.schema.TableDefinition;
 import java.util.HashSet;

@@ -2,7 +2,7 @@ package io.tablelog.parquet.copy;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
-import io.tablelog.client.ScratchDirectory;
+import io.tablelog.client.internal.support.ScratchDirectory;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.parquet.batch.ColumnLoop;

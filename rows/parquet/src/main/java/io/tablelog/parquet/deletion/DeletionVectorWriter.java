@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.tablelog.client.ExternalStores;
+import io.tablelog.client.internal.support.ExternalStores;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
 import io.tablelog.storage.ObjectStore;

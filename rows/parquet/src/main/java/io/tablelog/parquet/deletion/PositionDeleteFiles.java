@@ -2,7 +2,7 @@ package io.tablelog.parquet.deletion;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tablelog.client.ScratchDirectory;
+import io.tablelog.client.internal.support.ScratchDirectory;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimitiveType;

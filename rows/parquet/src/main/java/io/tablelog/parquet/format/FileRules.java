@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.github.luben.zstd.ZstdException;
 import io.airlift.compress.MalformedInputException;
-import io.tablelog.client.ExternalStores;
+import io.tablelog.client.internal.support.ExternalStores;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.PrimitiveType;

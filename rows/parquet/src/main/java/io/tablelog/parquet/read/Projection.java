@@ -2,7 +2,7 @@ package io.tablelog.parquet.read;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.tablelog.client.ExternalStores;
+import io.tablelog.client.internal.support.ExternalStores;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;

@@ -1,6 +1,6 @@
 package io.tablelog.parquet.store;
 
-import io.tablelog.client.ExternalStores;
+import io.tablelog.client.internal.support.ExternalStores;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.s3.ObjectStores;
 import java.nio.file.Path;

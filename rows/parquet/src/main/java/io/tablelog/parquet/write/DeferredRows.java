@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.ByteStreams;
-import io.tablelog.client.ScratchDirectory;
+import io.tablelog.client.internal.support.ScratchDirectory;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
 import io.tablelog.parquet.batch.BatchCodec;

@@ -1,7 +1,7 @@
 package io.tablelog.parquet.write;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tablelog.client.ScratchDirectory;
+import io.tablelog.client.internal.support.ScratchDirectory;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;

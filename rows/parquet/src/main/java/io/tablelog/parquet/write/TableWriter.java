@@ -2,7 +2,7 @@ package io.tablelog.parquet.write;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tablelog.client.ScratchDirectory;
+import io.tablelog.client.internal.support.ScratchDirectory;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;

@@ -2,7 +2,7 @@ package io.tablelog.planner.source;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
-import io.tablelog.client.ScratchDirectory;
+import io.tablelog.client.internal.support.ScratchDirectory;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.WriterOptions;

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.tablelog.client.BatchId;
-import io.tablelog.client.ScratchDirectory;
+import io.tablelog.client.internal.support.ScratchDirectory;
 import io.tablelog.core.engine.TableAccess.Authorization;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.file.DataFile;

@@ -1,0 +1,152 @@
+package io.tablelog.client.internal.commit;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Maps;
+import io.tablelog.client.AsyncTransaction;
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Change;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.Committed;
+import io.tablelog.client.Snapshot;
+import io.tablelog.client.internal.session.ChangeReader;
+import io.tablelog.client.internal.session.TableSession;
+import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.Schema;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Commits the difference between the head and a retained version. */
+public final class RestoreJob {
+  public static final String OPERATION = "restore";
+
+  private static final int MAX_ATTEMPT_COUNT = 20;
+  private static final Duration RESERVATION_DURATION = Duration.ofSeconds(10);
+
+  /** Reading one entry from the log costs about as much as scanning this many files. */
+  private static final int FILES_PER_ENTRY = 100;
+
+  private final TableSession session;
+  private final AsyncTransaction transaction;
+  private final Snapshot target;
+  private final Set<DataFile> additions = new LinkedHashSet<>();
+  private final Set<DataFile> removals = new LinkedHashSet<>();
+
+  /** The target's own descriptions of removed files. A restore may have renumbered them since. */
+  private final Map<DataFile, DataFile> targetDescriptions = new HashMap<>();
+
+  public RestoreJob(TableSession session, AsyncTransaction transaction, Snapshot target) {
+    this.session = session;
+    this.transaction = transaction;
+    this.target = target;
+  }
+
+  public CompletableFuture<Committed> commitRestore(BatchId batch) {
+    transaction.setOperation(OPERATION);
+    transaction.setRestoredVersion(target.getVersion());
+    transaction.recordRead(Predicates.alwaysTrue());
+    return computeDifference().thenCompose(unused -> attemptCommit(batch, 1));
+  }
+
+  private CompletableFuture<Void> computeDifference() {
+    Snapshot head = transaction.getSnapshot();
+    long entryCount = head.getVersion() - target.getVersion();
+    if (entryCount <= FILES_PER_ENTRY
+        || entryCount * FILES_PER_ENTRY < head.getFileCount() + target.getFileCount()) {
+      return new ChangeReader(session)
+          .forEachChange(
+              target.getVersion(), head.getVersion(), BoundPredicate.ALWAYS_TRUE, this::undoChange);
+    }
+    return target
+        .scanFilesAsync(Predicates.alwaysTrue())
+        .thenAcceptBoth(
+            head.scanFilesAsync(Predicates.alwaysTrue()),
+            (targetFiles, headFiles) -> {
+              additions.addAll(targetFiles);
+              headFiles.forEach(this::undoAddition);
+            });
+  }
+
+  private void undoChange(Change change) {
+    for (DataFile file : change.removedFiles()) {
+      if (!removals.remove(file)) {
+        DataFile original = targetDescriptions.computeIfAbsent(file, Function.identity());
+        additions.add(original.hasLineage() ? original : file);
+      }
+    }
+    change.addedFiles().forEach(this::undoAddition);
+  }
+
+  private void undoAddition(DataFile file) {
+    if (!additions.remove(file)) {
+      removals.add(file);
+    }
+  }
+
+  private CompletableFuture<Committed> attemptCommit(BatchId batch, int attemptCount) {
+
+    checkColumns();
+    transaction.addRestoredFiles(listAdditions());
+    transaction.removeFiles(removals);
+    return Futures.recoverFailure(
+        transaction.commitBatch(batch),
+        CommitConflictException.class,
+        conflict -> {
+          if (attemptCount == MAX_ATTEMPT_COUNT) {
+            throw conflict;
+          }
+          transaction.cancelAdditions(additions);
+          transaction.cancelRemovals(removals);
+          // Catching up first keeps the reservation short.
+          return catchUp()
+              .thenCompose(
+                  unused -> transaction.reserveRows(Predicates.alwaysTrue(), RESERVATION_DURATION))
+              .thenCompose(unused -> catchUp())
+              .thenCompose(unused -> attemptCommit(batch, attemptCount + 1));
+        });
+  }
+
+  /** A file that only gets an earlier vector keeps the row ids that it has in the head. */
+  private List<DataFile> listAdditions() {
+    Map<String, DataFile> removalsByPath = Maps.uniqueIndex(removals, DataFile::getPhysicalPath);
+    return additions.stream()
+        .map(
+            file -> {
+              DataFile current = removalsByPath.get(file.getPhysicalPath());
+              return current == null || file.hasLineage()
+                  ? file
+                  : file.withAttributes(
+                      file.getAttributes().withLineageOf(current.getAttributes()));
+            })
+        .toList();
+  }
+
+  /** A restore keeps the definition, so it cannot bring back the values of a dropped column. */
+  private void checkColumns() {
+    Schema current = transaction.getDefinition().getSchema();
+    for (Field field : target.getDefinition().getSchema().getFieldsById().values()) {
+      checkArgument(
+          current.findField(field.id()).isPresent(),
+          "Cannot restore version %s of table %s: its column '%s' has been dropped. Replace the table with a query on that version instead",
+          target.getVersion(),
+          session.getName(),
+          field.name());
+    }
+  }
+
+  private CompletableFuture<Void> catchUp() {
+    return transaction
+        .advanceReadVersion()
+        .thenAccept(changes -> changes.forEach(this::undoChange));
+  }
+}
