@@ -512,7 +512,7 @@
               <showWarnings>true</showWarnings>
               <compilerArgs>
                 <arg>-Werror</arg>
-                <!-- Linking each concatenation at run time slows a new process; see journal/cold-start.md. -->
+                <!-- Linking each concatenation at run time slows a new process; see journal/decisions/cold-start.md. -->
                 <arg>-XDstringConcat=inline</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>

@@ -22,7 +22,6 @@
         <include>LICENSE</include>
         <include>README.md</include>
         <include>docs/**</include>
-        <include>journal/**</include>
       </includes>
     </fileSet>
   </fileSets>

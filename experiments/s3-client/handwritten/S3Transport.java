@@ -40,7 +40,7 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
 /**
  * Signs and sends single blocking requests to one bucket, with the AWS SDK's signer, credential
  * providers and HTTP client. It bypasses the generated {@code S3Client}, whose initialization more
- * than doubles the time to the first response (journal/s3-client.md).
+ * than doubles the time to the first response (journal/decisions/s3-client.md).
  */
 final class S3Transport implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Appends a row to a table in memory, so that the classes of an append initialize while the command
- * parses its arguments and connects. See journal/append-latency.md.
+ * parses its arguments and connects. See journal/decisions/append-latency.md.
  */
 final class AppendWarmUp {
   private AppendWarmUp() {}

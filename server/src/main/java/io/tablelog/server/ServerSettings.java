@@ -157,7 +157,7 @@ public record ServerSettings(
     /**
      * Sets whether the server lists itself in the warehouse, where clients and other servers find
      * it. Off by default, because an entry outlasts a server on a free port; the {@code server}
-     * command turns it on. See journal/membership.md.
+     * command turns it on. See journal/decisions/membership.md.
      */
     @CanIgnoreReturnValue
     public Builder setRegistersAddress(boolean registersAddress) {

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 
 /**
  * Chooses the options of a server's JVM from the size of the machine or container. The launcher
- * runs this class before it starts a server. journal/server-jvm.md has the measurements.
+ * runs this class before it starts a server. journal/decisions/server-jvm.md has the measurements.
  */
 public final class ServerJvmOptions {
   private static final Pattern HEAP_OPTION =

@@ -15,7 +15,7 @@ import org.apache.flink.util.MathUtils;
 /**
  * Assigns the rows of one subtask to writers. A partition goes to the writer that its hash selects,
  * so that it gets one file for each checkpoint. A hot partition, which would overload that writer,
- * stays with this subtask's own. See journal/flink-throughput.md.
+ * stays with this subtask's own. See journal/decisions/flink-throughput.md.
  */
 final class PartitionRouter {
   /** A partition is hot if it has more than one eighth of a writer's fair share of a batch. */

@@ -80,7 +80,7 @@ public final class MigrationOptions {
   /**
    * Checks only a sample of the new files, so that a run reads little more than metadata. It is off
    * because an unchecked file may give wrong rows. Turn it on if all files are known to follow the
-   * rules for foreign files; see journal/migration.md.
+   * rules for foreign files; see journal/decisions/migration.md.
    */
   @CanIgnoreReturnValue
   public MigrationOptions setInspectsSample(boolean inspectsSample) {

@@ -41,7 +41,7 @@ import java.util.concurrent.Executors;
 final class AppendCombiner {
   /**
    * The shortest time between the starts of two groups. An append to an idle table does not wait.
-   * journal/served-sequencer.md has the measurements.
+   * journal/decisions/served-sequencer.md has the measurements.
    */
   private static final Duration GROUP_INTERVAL = Duration.ofMillis(150);
 

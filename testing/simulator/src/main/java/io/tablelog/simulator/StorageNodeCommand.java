@@ -47,8 +47,8 @@ public class StorageNodeCommand implements Callable<Integer> {
 
   /**
    * A node of a small cluster can get hundreds of megabytes a second. The serial collector then
-   * pauses it for half of the time; see journal/ten-times-load.md. This heap grows until
-   * collections take 1% of the time, and shrinks only when the node is idle.
+   * pauses it for half of the time; see journal/measurements/ten-times-load.md. This heap grows
+   * until collections take 1% of the time, and shrinks only when the node is idle.
    */
   private static final List<String> SMALL_CLUSTER_JVM_OPTIONS =
       List.of(
@@ -57,7 +57,7 @@ public class StorageNodeCommand implements Callable<Integer> {
           "-XX:GCTimeRatio=99",
           "-XX:MaxHeapFreeRatio=100",
           "-XX:+UseTransparentHugePages",
-          // The compilers of all nodes share one machine; see journal/server-jvm.md.
+          // The compilers of all nodes share one machine; see journal/decisions/server-jvm.md.
           "-XX:MaxInlineLevel=5",
           "-XX:FreqInlineSize=70",
           "-XX:InlineSmallCode=500");

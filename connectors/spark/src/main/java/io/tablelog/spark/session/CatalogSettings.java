@@ -70,7 +70,7 @@ record CatalogSettings(String warehouse, OptionValues values, StorageAccess stor
 
   /**
    * Zero by default, so that a query sees every earlier commit. A bound saves a query two storage
-   * round trips; set it for dashboards. See journal/spark-connector.md.
+   * round trips; set it for dashboards. See journal/decisions/spark-connector.md.
    */
   Duration getMaxStaleness() {
     return values.findValue(MAX_STALENESS).orElse(Duration.ZERO);

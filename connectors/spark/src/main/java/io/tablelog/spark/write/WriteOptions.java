@@ -25,7 +25,7 @@ public final class WriteOptions {
   /**
    * Lets a statement whose reads of its target cannot catch up commit beside streams. It is off by
    * default, because the streams stall for one run of the statement; set it where they may. See
-   * journal/statements-that-read-their-target.md.
+   * journal/decisions/statements-that-read-their-target.md.
    */
   public static final String RERUN_RESERVATION_SETTING = "spark.tablelog.rerunReservation";
 

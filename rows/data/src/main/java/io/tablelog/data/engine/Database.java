@@ -54,7 +54,7 @@ public final class Database implements AutoCloseable {
     properties.setProperty("autoload_known_extensions", "false");
 
     // DuckDB 2.0.0 can deadlock when a failing COPY aborts an asynchronous write, and all of its
-    // I/O is local. See journal/row-engine.md.
+    // I/O is local. See journal/decisions/row-engine.md.
     properties.setProperty("async_threads", "0");
     // An input file may be replaced between two jobs within its timestamp's resolution.
     properties.setProperty("enable_external_file_cache", "false");

@@ -16,8 +16,8 @@ import java.util.Set;
 
 /**
  * Plans the sorts that give a partition's large files disjoint ranges, without I/O. Each sort has a
- * bounded size, and the files' bounds are the only record of progress. journal/clustering.md has
- * the costs.
+ * bounded size, and the files' bounds are the only record of progress.
+ * journal/decisions/clustering.md has the costs.
  *
  * @param idleTimeout as in {@link CompactionPlanner}
  */

@@ -24,8 +24,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Chooses the groups of files to rewrite in a partition, without I/O. journal/compaction-tiers.md
- * compares the alternatives.
+ * Chooses the groups of files to rewrite in a partition, without I/O.
+ * journal/decisions/compaction-tiers.md compares the alternatives.
  *
  * @param options with the table's defaults
  * @param idleTimeout how long after its last write a partition is no longer expected to get files

@@ -6,8 +6,8 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Selects the small files of one partition that are combined. journal/compaction-tiers.md compares
- * the alternatives.
+ * Selects the small files of one partition that are combined. journal/decisions/compaction-tiers.md
+ * compares the alternatives.
  */
 final class MergePolicy {
   /** The bounds of the number of small files that a merge may leave. */

@@ -28,7 +28,7 @@ import org.brotli.dec.BrotliInputStream;
 
 /** Compresses and decompresses pages. The codecs of parquet-java would require Hadoop. */
 public final class PageCodecs {
-  /** See journal/parquet-writer.md for the sizes and times of other levels. */
+  /** See journal/decisions/parquet-writer.md for the sizes and times of other levels. */
   private static final int ZSTD_LEVEL = 1;
 
   // Creating a context costs more than a small page. Thread-local ones would leak native memory.

@@ -51,7 +51,7 @@ import org.apache.iceberg.util.JsonUtil;
 
 /**
  * Encodes data manifests, in 70% of the time of Iceberg's writer, which does not buffer its output
- * (journal/shared-export.md). Not thread-safe.
+ * (journal/decisions/shared-export.md). Not thread-safe.
  */
 final class DataManifests {
   private static final int STATUS_EXISTING = 0;

@@ -6,7 +6,7 @@ import java.time.Duration;
  * The rate, in keys per second, at which one client deletes. S3 counts each key as a write, and
  * throttles commits too when a prefix exceeds its limit. So the rate falls after throttling, and
  * then grows with the cube of time, which tests the limit only about once a minute
- * (journal/throttling.md). Thread-safe.
+ * (journal/decisions/throttling.md). Thread-safe.
  */
 final class DeletionRate {
   /** 80% of the writes that S3 accepts on any prefix. */

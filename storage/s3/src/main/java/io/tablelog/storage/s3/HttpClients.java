@@ -20,7 +20,10 @@ import org.apache.http.conn.socket.PlainConnectionSocketFactory;
 import software.amazon.awssdk.http.apache.ApacheHttpClient;
 import software.amazon.awssdk.http.apache.ProxyConfiguration;
 
-/** Configures the HTTP clients for S3 and STS. journal/s3-client.md compares the SDK's clients. */
+/**
+ * Configures the HTTP clients for S3 and STS. journal/decisions/s3-client.md compares the SDK's
+ * clients.
+ */
 final class HttpClients {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
 

@@ -15,7 +15,7 @@ import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 
 /**
  * Initializes the parts of the SDK and the JDK that the first requests need and that the creation
- * of a client does not, so that both can proceed in parallel (journal/s3-client.md).
+ * of a client does not, so that both can proceed in parallel (journal/decisions/s3-client.md).
  */
 final class SdkInitializer {
   private SdkInitializer() {}

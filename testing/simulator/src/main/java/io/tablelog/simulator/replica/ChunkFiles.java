@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The bodies of immutable chunks, one file each. They bypass the database, whose log and write
- * stalls would make every small write wait for large uploads (journal/simulator-storage.md).
- * Thread-safe.
+ * stalls would make every small write wait for large uploads
+ * (journal/decisions/simulator-storage.md). Thread-safe.
  */
 final class ChunkFiles implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ChunkFiles.class);

@@ -78,7 +78,7 @@ final class DiskStore implements AutoCloseable {
         createFamilyOptions(tableConfig)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             // Bulk deletions write random keys faster than leveled compaction merges them, and
-            // RocksDB then delays every write; see journal/ten-times-load.md.
+            // RocksDB then delays every write; see journal/measurements/ten-times-load.md.
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setLevel0FileNumCompactionTrigger(8)
             .setLevel0SlowdownWritesTrigger(64)

@@ -1,9 +1,0 @@
-# The version of a catch-up's alteration can still misread the files that it removes
-
-- **Found by** model-made tests of 691529e7, [the fix](bug-migration-alteration-version-misreads-removed-files.md) that refuses this version. That fix already recorded the case of the oldest retained version.
-- **Symptom.** An Iceberg source has a file without field ids. Between two runs of `migrate`, it removes the file, drops the column `note` and adds another `note`. The first of the catch-up's two versions then shows the dropped column's values in the new column, in two cases:
-  - Through the Iceberg catalog, with `VERSION AS OF` or `TABLE:vN`, in both Iceberg formats.
-  - Through Tablelog's own readers, if it is the oldest retained version. Expiry by age never stops there, because both versions share a log object, but a pin of that version does.
-- **Cause.** Only `SnapshotReader` calls `AlterationCheck`; `TableExporter.exportVersion` and the export's snapshot history do not. The check also accepts the oldest retained version, because the previous name mapping has expired, and `adopt` must list that version's files.
-- **Still open.** No fix was attempted before release 0.2.1. The export must refuse the version and omit it from its history, and the check needs the previous mapping after its expiry. The version that `migrate` prints, and the one before the catch-up, are correct.
-- **Tests**, both expected to fail: `IcebergForeignFileTest.readsNoDroppedValueAtTheAlterationVersionOfACatchUp` and `CatchUpFeedTest.readsNoDroppedValueIfTheAlterationIsTheOldestRetainedVersion`.
