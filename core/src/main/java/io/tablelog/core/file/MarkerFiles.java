@@ -3,6 +3,7 @@ package io.tablelog.core.file;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.tablelog.core.schema.PrimaryKey;
+import java.util.HexFormat;
 
 /**
  * Names and recognizes marker files. A <em>delete marker</em> records the key and the sequence
@@ -14,6 +15,7 @@ public final class MarkerFiles {
   private static final String INFIX = ".markers-";
   private static final String EXTENSION = ".parquet";
   private static final String DIGEST_INFIX = ".digests";
+  private static final String BOUND_INFIX = ".bound-";
 
   private MarkerFiles() {}
 
@@ -27,6 +29,30 @@ public final class MarkerFiles {
     return dataPath.substring(0, dataPath.lastIndexOf(EXTENSION))
         + DIGEST_INFIX
         + createSuffix(key);
+  }
+
+  /** Like {@link #deriveDigestPath}, for a file whose name is all of its content. */
+  public static String deriveBoundPath(String dataPath, PrimaryKey key, long bound) {
+    return dataPath.substring(0, dataPath.lastIndexOf(EXTENSION))
+        + BOUND_INFIX
+        + HexFormat.of().toHexDigits(bound)
+        + DIGEST_INFIX
+        + createSuffix(key);
+  }
+
+  /**
+   * Returns whether {@code file} records the highest sequence value of expired markers. It has no
+   * key's digest, and never expires.
+   */
+  public static boolean holdsBound(DataFile file) {
+    return holdsDigests(file) && file.getPhysicalPath().contains(BOUND_INFIX);
+  }
+
+  /** Returns the value of a file that {@link #holdsBound}. */
+  public static long getBound(DataFile file) {
+    String path = file.getPhysicalPath();
+    return HexFormat.fromHexDigitsToLong(
+        path, path.lastIndexOf(BOUND_INFIX) + BOUND_INFIX.length(), path.lastIndexOf(DIGEST_INFIX));
   }
 
   /** Returns whether {@code file} is a marker file without keys, which a purge therefore keeps. */

@@ -17,6 +17,7 @@ import java.util.List;
  */
 public enum FormatFeature {
   PRIMARY_KEYS("primary-keys", Scope.WRITER),
+  SEQUENCE_GROUPS("sequence-groups", Scope.WRITER),
   VECTOR_PARTS("vector-parts", Scope.READER),
   REQUIRED_BATCH_IDS("required-batch-ids", Scope.WRITER),
   PARTITION_TRANSFORMS("partition-transforms", Scope.APPENDER),
@@ -60,6 +61,7 @@ public enum FormatFeature {
     return switch (this) {
       case MIGRATION -> entry.getData().hasSource();
       case PRIMARY_KEYS -> definition.hasPrimaryKey();
+      case SEQUENCE_GROUPS -> definition.getPrimaryKey().getSequenceGroupsCount() > 0;
       // The client declares it, and the committer checks that against the file list.
       case VECTOR_PARTS -> false;
       case REQUIRED_BATCH_IDS -> TableProperties.requiresBatchId(definition);

@@ -61,6 +61,17 @@ public sealed interface SchemaChange extends Serializable {
     return new DropPrimaryKey();
   }
 
+  /**
+   * Lets {@code sequenceColumn} order the upserts of {@code columns}; see {@link SequenceGroup}.
+   */
+  static SchemaChange setSequenceGroup(String sequenceColumn, List<String> columns) {
+    return new SetSequenceGroup(sequenceColumn, List.copyOf(columns));
+  }
+
+  static SchemaChange dropSequenceGroup(String sequenceColumn) {
+    return new SetSequenceGroup(sequenceColumn, List.of());
+  }
+
   /** Returns the unquoted names of a path in text form. */
   static List<String> parsePath(String path) {
     return List.copyOf(new SchemaParser(path).parseCompletePath());
@@ -88,7 +99,10 @@ public sealed interface SchemaChange extends Serializable {
   record SetPrimaryKey(List<String> columns, @Nullable String sequenceColumn)
       implements SchemaChange {}
 
-  /** Removes any primary key and sequence column, and keeps their columns. */
+  /** Declares or replaces the group of a sequence column, or removes it without {@code columns}. */
+  record SetSequenceGroup(String sequenceColumn, List<String> columns) implements SchemaChange {}
+
+  /** Removes any primary key, sequence column and sequence groups, and keeps their columns. */
   record DropPrimaryKey() implements SchemaChange {}
 
   /** Changes the partition specification of new files. Existing files keep theirs. */

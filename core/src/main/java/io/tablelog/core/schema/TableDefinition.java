@@ -142,6 +142,15 @@ public final class TableDefinition implements Serializable {
         key.applyNullability(schema, false), new PrimaryKey(key.fieldIds(), key.sequenceFieldId()));
   }
 
+  /** Returns this definition with a {@link SequenceGroup}. It must have a primary key. */
+  public TableDefinition withSequenceGroup(String sequenceColumn, List<String> columns) {
+    if (primaryKey == null) {
+      throw new IllegalArgumentException(
+          "The sequence group '%s' needs a primary key".formatted(sequenceColumn));
+    }
+    return replacePrimaryKey(schema, primaryKey.withSequenceGroup(schema, sequenceColumn, columns));
+  }
+
   private TableDefinition dropPrimaryKey() {
     return primaryKey == null
         ? this
@@ -433,7 +442,12 @@ public final class TableDefinition implements Serializable {
     if (change instanceof SchemaChange.SetPrimaryKey key) {
       Schema unkeyed = dropPrimaryKey().schema;
       PrimaryKey resolved = PrimaryKey.resolveNames(unkeyed, key.columns(), key.sequenceColumn());
-      return replacePrimaryKey(resolved.applyNullability(unkeyed, false), resolved);
+      return replacePrimaryKey(
+          resolved.applyNullability(unkeyed, false),
+          primaryKey == null ? resolved : resolved.withSequenceGroups(primaryKey.sequenceGroups()));
+    }
+    if (change instanceof SchemaChange.SetSequenceGroup group) {
+      return withSequenceGroup(group.sequenceColumn(), group.columns());
     }
     if (change instanceof SchemaChange.DropPrimaryKey) {
       return dropPrimaryKey();
@@ -456,7 +470,7 @@ public final class TableDefinition implements Serializable {
             lastId[0],
             TableProperties.updateColumnNames(this, newSchema),
             names,
-            primaryKey);
+            primaryKey == null ? null : primaryKey.omitDroppedColumns(newSchema));
     result.checkEvolutionFrom(this);
     return result;
   }

@@ -46,6 +46,11 @@ public final class TableProperties {
    */
   public static final String COMBINE_APPENDS = "combine-appends";
 
+  /**
+   * With the value "true", upserts may insert rows that are older than an expired delete marker.
+   */
+  public static final String ALLOW_LATE_INSERTS = "allow-late-inserts";
+
   /** With a field id appended, the key of that column's comment. */
   public static final String COMMENT_PREFIX = "comment.";
 
@@ -72,6 +77,7 @@ public final class TableProperties {
           REQUIRE_BATCH_ID,
           ICEBERG_SERVER_PLANNING,
           COMBINE_APPENDS,
+          ALLOW_LATE_INSERTS,
           STATISTICS_COLUMNS,
           STATISTICS_COLUMN_COUNT);
   private static final Splitter NAME_SPLITTER = Splitter.on(',').trimResults().omitEmptyStrings();
@@ -87,6 +93,11 @@ public final class TableProperties {
   public static boolean combinesAppends(TableDefinition definition) {
     String value = definition.getProperties().get(COMBINE_APPENDS);
     return value == null ? definition.findPrimaryKey().isPresent() : value.equals("true");
+  }
+
+  /** Returns whether {@link #ALLOW_LATE_INSERTS} is true. */
+  public static boolean allowsLateInserts(TableDefinition definition) {
+    return "true".equals(definition.getProperties().get(ALLOW_LATE_INSERTS));
   }
 
   /** Returns whether workers compact the table's files. */
@@ -195,6 +206,7 @@ public final class TableProperties {
         || key.equals(ICEBERG_SERVER_PLANNING)
         || key.equals(REQUIRE_BATCH_ID)
         || key.equals(MAINTENANCE)
+        || key.equals(ALLOW_LATE_INSERTS)
         || key.equals(COMBINE_APPENDS)) {
       checkArgument(
           value.equals("true") || value.equals("false"),

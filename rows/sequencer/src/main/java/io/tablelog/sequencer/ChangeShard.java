@@ -4,7 +4,9 @@ import io.tablelog.client.FileAllocator;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.RowCounts;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.jobs.markers.InsertBounds;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.FileStores;
@@ -37,8 +39,9 @@ public record ChangeShard(
     this(changes, store, fileStores, writerOptions, /* limitsPartitions= */ true);
   }
 
-  /** The uploaded rows and markers of a shard, and the positions that it deletes. */
-  record Output(List<DataFile> newFiles, Map<String, RoaringBitmap> positionsByPath)
+  /** The uploaded rows and markers of a shard, and the rows and markers that it deletes. */
+  record Output(
+      List<DataFile> newFiles, Map<String, RoaringBitmap> positionsByPath, RowCounts rowCounts)
       implements Serializable {}
 
   Predicate computePredicate(TableDefinition definition) {
@@ -57,7 +60,9 @@ public record ChangeShard(
     group.resetStates(
         index
             .startSearch(definition, group.getKeys())
-            .findRows(files.stream().filter(predicate::mayMatch).toList()));
+            .findRows(files.stream().filter(predicate::mayMatch).toList()),
+        InsertBounds.findBound(definition, files),
+        reader);
     group.applyBatch(0);
     DeletionVectorWriter markerVectors =
         new DeletionVectorWriter(store, allocator::allocateVectorPath);
@@ -70,7 +75,10 @@ public record ChangeShard(
         .computeDeletions()
         .forEach(
             (file, deletion) -> positionsByPath.put(file.getPhysicalPath(), deletion.additional()));
-    return new Output(newFiles, positionsByPath);
+    group
+        .findReplacedMarkers()
+        .forEach((file, positions) -> positionsByPath.put(file.getPhysicalPath(), positions));
+    return new Output(newFiles, positionsByPath, group.getRowCounts(0));
   }
 
   private GroupChanges bindChanges(TableDefinition definition) {

@@ -30,7 +30,9 @@ final class EffectiveChanges {
     Arrays.setAll(keyNumbers, index -> keys.addKey(batch.getRows(), index));
     BitSet effective = new BitSet();
     effective.set(0, keyNumbers.length);
-    if (keys.getKeyCount() == keyNumbers.length) {
+    // A change may be late in one sequence group and not in another.
+    if (keys.getKeyCount() == keyNumbers.length
+        || !batch.getDefinition().findPrimaryKey().orElseThrow().sequenceGroups().isEmpty()) {
       return effective.stream().toArray();
     }
     clearLateChanges(batch, keyNumbers, effective);

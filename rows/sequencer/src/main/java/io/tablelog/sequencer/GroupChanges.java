@@ -1,28 +1,41 @@
 package io.tablelog.sequencer;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.primitives.Ints;
 import io.tablelog.client.DefinitionCheck;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.MarkerFiles;
+import io.tablelog.core.file.RowCounts;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
-import io.tablelog.parquet.batch.LongVector;
+import io.tablelog.jobs.markers.MarkerWriter;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.deletion.DeletedPositions;
+import io.tablelog.parquet.read.TableReader;
 import io.tablelog.sequencer.index.KeySet;
 import io.tablelog.sequencer.index.StoredRow;
+import io.tablelog.sequencer.rules.BatchTally;
+import io.tablelog.sequencer.rules.ChangeRules;
+import io.tablelog.sequencer.rules.KeyStates;
+import io.tablelog.sequencer.rules.UpsertShape;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Applies the batches of a group, in order, to the stored rows of their keys. Does no I/O. */
+/** Applies the batches of a group, in order, to the stored rows of their keys. */
 final class GroupChanges {
   private final TableDefinition definition;
   private final List<ChangeBatch> batches;
@@ -31,10 +44,12 @@ final class GroupChanges {
   /** By batch and change, the number of its key. */
   private final int[][] keyNumbers;
 
-  private final BitSet requiredColumns = new BitSet();
-  private final boolean hasSequenceColumn;
+  private final ChangeRules rules;
   private final KeyState[] states;
+  private final RowCounts[] rowCounts;
+  private KeyStates decisions;
   private List<StoredRow> liveRows = List.of();
+  private List<StoredRow> markers = List.of();
 
   /** Each of {@code batches} has the columns of {@code definition}. */
   GroupChanges(TableDefinition definition, List<ChangeBatch> batches) {
@@ -47,11 +62,11 @@ final class GroupChanges {
       keyNumbers[index] = new int[rows.getRowCount()];
       Arrays.setAll(keyNumbers[index], rowIndex -> keys.addKey(rows, rowIndex));
     }
-    List<Field> columns = ChangeBatch.listColumns(definition);
-    for (int column = 0; column < columns.size(); column++) {
-      requiredColumns.set(column, !columns.get(column).nullable());
-    }
-    hasSequenceColumn = definition.findPrimaryKey().orElseThrow().sequenceFieldId() != 0;
+    rules =
+        new ChangeRules(
+            definition.findPrimaryKey().orElseThrow(), ChangeBatch.listColumns(definition));
+    decisions = new KeyStates(rules, ChangeRules.NO_SEQUENCE, 0);
+    rowCounts = new RowCounts[batches.size()];
     states = new KeyState[keys.getKeyCount()];
   }
 
@@ -67,7 +82,7 @@ final class GroupChanges {
   Predicate computeReadPredicate() {
     return Predicates.or(
         keys.toPredicate(definition),
-        hasSequenceColumn ? MarkerWriter.matchDigestFiles(definition) : Predicates.alwaysFalse());
+        hasSequenceColumn() ? MarkerWriter.matchDigestFiles(definition) : Predicates.alwaysFalse());
   }
 
   /**
@@ -102,67 +117,120 @@ final class GroupChanges {
   }
 
   boolean hasSequenceColumn() {
-    return hasSequenceColumn;
+    return rules.hasSequenceColumn();
   }
 
-  /** Starts again from the rows and markers of a read version, with no batch applied. */
-  void resetStates(List<StoredRow> storedRows) {
+  /** Returns the sequence value of the marker that the key needs. */
+  OptionalLong findNewMarker(int keyNumber) {
+    return decisions.findNewMarker(keyNumber);
+  }
+
+  /** Returns the rows that a batch changed in its last {@link #applyBatch}. */
+  RowCounts getRowCounts(int batchIndex) {
+    return rowCounts[batchIndex];
+  }
+
+  /**
+   * Starts again from the rows and markers of a read version, with no batch applied.
+   *
+   * @param insertBound the result of {@code InsertBounds.findBound} for that version
+   * @param reader reads the old rows' sequence values, only if the table has sequence groups
+   */
+  void resetStates(List<StoredRow> storedRows, long insertBound, TableReader reader) {
     Arrays.setAll(states, keyNumber -> new KeyState());
+    decisions = new KeyStates(rules, insertBound, states.length);
     liveRows = new ArrayList<>(storedRows.size());
+    markers = new ArrayList<>();
     IdentityHashMap<DataFile, Boolean> markerFlags = new IdentityHashMap<>();
     for (StoredRow row : storedRows) {
-      boolean isMarker = markerFlags.computeIfAbsent(row.file(), MarkerFiles::isMarkerFile);
-      states[row.keyNumber()].addStoredRow(row, isMarker);
-      if (!isMarker) {
+      if (markerFlags.computeIfAbsent(row.file(), MarkerFiles::isMarkerFile)) {
+        decisions.addStoredMarker(row.keyNumber(), row.sequence());
+        markers.add(row);
+      } else {
+        RoaringBitmap others = row.otherPositions();
+        decisions.addStoredRows(
+            row.keyNumber(), row.sequence(), 1 + (others == null ? 0 : others.getCardinality()));
+        states[row.keyNumber()].addStoredRow(row);
         liveRows.add(row);
       }
     }
+    List<Field> groupColumns = rules.listGroupSequenceColumns();
+    if (!groupColumns.isEmpty()) {
+      readGroupSequences(groupColumns, reader);
+    }
+  }
+
+  private void readGroupSequences(List<Field> columns, TableReader reader) {
+    Map<DataFile, Map<Integer, Integer>> keyNumbersByFile = new TreeMap<>();
+    for (KeyState state : states) {
+      StoredRow old = state.findOldRow();
+      if (old != null) {
+        keyNumbersByFile
+            .computeIfAbsent(old.file(), file -> new HashMap<>())
+            .put(old.position(), old.keyNumber());
+      }
+    }
+    reader
+        .openFiles(
+            List.copyOf(keyNumbersByFile.keySet()),
+            columns,
+            file ->
+                RoaringBitmap.bitmapOfUnordered(
+                    Ints.toArray(requireNonNull(keyNumbersByFile.get(file)).keySet())))
+        .forEachRemaining(
+            rows -> {
+              var keyNumbersByPosition = requireNonNull(keyNumbersByFile.get(rows.getFile()));
+              for (RowBatch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+                for (int index = 0; index < batch.getRowCount(); index++) {
+                  decisions.setGroupSequences(
+                      requireNonNull(keyNumbersByPosition.get(rows.getPosition(index))),
+                      batch,
+                      index);
+                }
+              }
+            });
   }
 
   /**
    * Applies the next batch.
    *
-   * @throws IllegalArgumentException if it inserts a row without a required column. The states are
-   *     then invalid.
+   * @throws IllegalArgumentException if the rules refuse it. The states are then invalid.
    */
   void applyBatch(int batchIndex) {
     ChangeBatch batch = batches.get(batchIndex);
     RowBatch rows = batch.getRows();
-    int sequenceColumn = keys.getKeys().getFields().size();
+    List<UpsertShape> shapes =
+        batch.getColumnSets().stream().map(named -> rules.describeUpsert(named.columns())).toList();
+    BatchTally tally = new BatchTally(batchIndex);
     for (int index = 0; index < rows.getRowCount(); index++) {
       int keyNumber = keyNumbers[batchIndex][index];
-      KeyState state = states[keyNumber];
-      long sequence =
-          hasSequenceColumn
-              ? ((LongVector) rows.getColumn(sequenceColumn)).getLong(index)
-              : StoredRow.NO_SEQUENCE;
-      if (state.supersedesChange(sequence)) {
+      int operation = batch.getOperation(index);
+      if (operation == ChangeBatch.DELETE) {
+        if (decisions.applyDelete(keyNumber, rows, index, tally)) {
+          states[keyNumber].applyDelete(rows, index);
+        }
         continue;
       }
-      if (batch.getOperation(index) == ChangeBatch.DELETE) {
-        state.applyDelete(sequence);
-        continue;
+      BitSet columns = decisions.applyUpsert(keyNumber, rows, index, shapes.get(operation), tally);
+      if (columns != null) {
+        states[keyNumber].applyUpsert(
+            rows, index, batch.getColumnSets().get(operation).retainColumns(columns));
       }
-      NamedFields named = batch.getColumnSets().get(batch.getOperation(index));
-      if (!state.hasRow()) {
-        checkInsertable(rows.getFields(), named.columns(), keyNumber);
-      }
-      state.applyUpsert(rows, index, named, sequence);
     }
+    rowCounts[batchIndex] = tally.getCounts();
   }
 
-  private void checkInsertable(List<Field> fields, BitSet columns, int keyNumber) {
-    for (int column = columns.nextClearBit(0);
-        column < fields.size();
-        column = columns.nextClearBit(column + 1)) {
-      if (requiredColumns.get(column)) {
-        throw new IllegalArgumentException(
-            "Cannot insert the row with the key %s: required column '%s' is missing"
-                .formatted(
-                    Arrays.deepToString(keys.getKeys().getRow(keyNumber)),
-                    fields.get(column).name()));
+  /** Returns, for {@code ReplacedMarkers.rewriteFile}, the stored markers that must be removed. */
+  SortedMap<DataFile, RoaringBitmap> findReplacedMarkers() {
+    SortedMap<DataFile, RoaringBitmap> positions = new TreeMap<>();
+    for (StoredRow marker : markers) {
+      if (decisions.replacesMarker(marker.keyNumber(), marker.sequence())) {
+        positions
+            .computeIfAbsent(marker.file(), file -> new RoaringBitmap())
+            .add(marker.position());
       }
     }
+    return positions;
   }
 
   /** The positions that a file's vector has, and those that the group adds. */

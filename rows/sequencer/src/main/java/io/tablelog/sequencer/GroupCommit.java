@@ -15,7 +15,9 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.JobResult;
+import io.tablelog.jobs.markers.InsertBounds;
 import io.tablelog.jobs.rewrite.ContendedCommit;
+import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.store.WorkingMemory;
 import io.tablelog.sequencer.index.StoredRow;
@@ -477,7 +479,11 @@ final class GroupCommit implements AutoCloseable {
    * version, so one that fails after another member waits for the next transaction.
    */
   private boolean applyMembers(GroupChanges changes, List<StoredRow> storedRows) {
-    changes.resetStates(storedRows);
+    TableDefinition definition = changes.getDefinition();
+    changes.resetStates(
+        storedRows,
+        InsertBounds.findBound(definition, readFiles),
+        new TableReader(definition, context.table().getObjectStore(), context.fileStores()));
     for (int index = 0; index < members.size(); index++) {
       try {
         changes.applyBatch(index);

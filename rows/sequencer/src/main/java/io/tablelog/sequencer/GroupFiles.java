@@ -3,6 +3,7 @@ package io.tablelog.sequencer;
 import io.tablelog.client.FileAllocator;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
+import io.tablelog.jobs.markers.ReplacedMarkers;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.Transfers;
@@ -75,7 +76,22 @@ final class GroupFiles {
     newFiles = files;
     writtenStates = states;
     added.addAll(files);
-    return new GroupEdits(List.copyOf(deletions.keySet()), added);
+    List<DataFile> removed = new ArrayList<>(deletions.keySet());
+    changes
+        .findReplacedMarkers()
+        .forEach(
+            (file, positions) -> {
+              removed.add(file);
+              added.addAll(
+                  ReplacedMarkers.rewriteFile(
+                      changes.getDefinition(),
+                      store,
+                      allocator,
+                      file,
+                      positions,
+                      context.table().getClock().instant()));
+            });
+    return new GroupEdits(removed, added);
   }
 
   private List<DataFile> writeRows(DeletionVectorWriter vectors, long timeMs) {

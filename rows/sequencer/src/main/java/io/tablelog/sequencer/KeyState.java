@@ -5,10 +5,9 @@ import io.tablelog.sequencer.index.StoredRow;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** The effect of a group's changes on one key. */
+/** The sources of one key's new row: its old row, and the upserts that have taken effect. */
 final class KeyState {
   /** Rows without ids are in the order in which an upgrade would number them. */
   private static final Comparator<StoredRow> PRECEDENCE =
@@ -36,62 +35,63 @@ final class KeyState {
     }
   }
 
-  private @Nullable StoredRow storedRow;
-  private long storedSequence = StoredRow.NO_SEQUENCE;
   private @Nullable StoredRow oldRow;
   private @Nullable Upsert lastUpsert;
-  private long sequence = StoredRow.NO_SEQUENCE;
-  private OptionalLong deleteSequence = OptionalLong.empty();
   private boolean hasCompleteUpsert;
 
-  /** Adds a row or a marker of the read version. All of them precede the first change. */
-  void addStoredRow(StoredRow row, boolean isMarker) {
-    sequence = Math.max(sequence, row.sequence());
-    if (!isMarker && (oldRow == null || PRECEDENCE.compare(row, oldRow) > 0)) {
+  /** The last delete that had an effect. */
+  private @Nullable RowBatch deleteRows;
+
+  private int deleteRowIndex;
+
+  /** Adds a live row of the read version. All of them precede the first change. */
+  void addStoredRow(StoredRow row) {
+    if (oldRow == null || PRECEDENCE.compare(row, oldRow) > 0) {
       oldRow = row;
     }
-    storedRow = oldRow;
-    storedSequence = sequence;
   }
 
   /** Returns whether the same changes gave {@code other} the same new row and marker. */
+  @SuppressWarnings("ReferenceEquality")
   boolean hasOutputOf(KeyState other) {
-    if (storedSequence != other.storedSequence) {
+    if (deleteRows != other.deleteRows || deleteRowIndex != other.deleteRowIndex) {
       return false;
     }
-    if (storedRow == null || other.storedRow == null) {
-      return storedRow == null && other.storedRow == null;
+    Upsert upsert = lastUpsert;
+    Upsert otherUpsert = other.lastUpsert;
+    while (upsert != null
+        && otherUpsert != null
+        && upsert.rows == otherUpsert.rows
+        && upsert.rowIndex == otherUpsert.rowIndex
+        && upsert.named.equals(otherUpsert.named)) {
+      upsert = upsert.previous;
+      otherUpsert = otherUpsert.previous;
     }
-    return storedRow.rowId() == other.storedRow.rowId()
-        && (!(hasNewRow() && keepsOldValues())
-            || (storedRow.position() == other.storedRow.position()
-                && storedRow
-                    .file()
-                    .getPhysicalPath()
-                    .equals(other.storedRow.file().getPhysicalPath())));
+    if (upsert != null || otherUpsert != null) {
+      return false;
+    }
+    if (!hasNewRow() || (oldRow == null && other.oldRow == null)) {
+      return true;
+    }
+    return oldRow != null
+        && other.oldRow != null
+        && oldRow.rowId() == other.oldRow.rowId()
+        && (!keepsOldValues()
+            || (oldRow.position() == other.oldRow.position()
+                && oldRow.file().getPhysicalPath().equals(other.oldRow.file().getPhysicalPath())));
   }
 
-  /** Returns whether a change with {@code changeSequence} is too old to have an effect. */
-  boolean supersedesChange(long changeSequence) {
-    return changeSequence < sequence;
-  }
-
-  void applyUpsert(RowBatch rows, int rowIndex, NamedFields named, long changeSequence) {
+  void applyUpsert(RowBatch rows, int rowIndex, NamedFields named) {
     boolean isComplete = named.isComplete(rows.getFields().size());
     lastUpsert = new Upsert(rows, rowIndex, named, isComplete ? null : lastUpsert);
     hasCompleteUpsert |= isComplete;
-    sequence = changeSequence;
   }
 
-  void applyDelete(long changeSequence) {
+  void applyDelete(RowBatch rows, int rowIndex) {
     oldRow = null;
     lastUpsert = null;
-    sequence = changeSequence;
-    deleteSequence = OptionalLong.of(changeSequence);
-  }
-
-  boolean hasRow() {
-    return oldRow != null || hasNewRow();
+    deleteRows = rows;
+    deleteRowIndex = rowIndex;
   }
 
   boolean hasNewRow() {
@@ -99,7 +99,7 @@ final class KeyState {
   }
 
   boolean deletesStoredRows() {
-    return hasNewRow() || deleteSequence.isPresent();
+    return hasNewRow() || deleteRows != null;
   }
 
   /** Returns the stored row whose id the new row keeps, or null if it gets a new id. */
@@ -148,10 +148,5 @@ final class KeyState {
       upsert = upsert.previous;
     }
     return upsert;
-  }
-
-  /** Returns the sequence value of the last delete that had an effect. */
-  OptionalLong findDeleteSequence() {
-    return deleteSequence;
   }
 }

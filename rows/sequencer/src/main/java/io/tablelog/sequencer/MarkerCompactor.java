@@ -10,7 +10,7 @@ import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.PrimaryKey;
 import io.tablelog.core.schema.TableDefinition;
-import io.tablelog.jobs.compaction.MarkerTimes;
+import io.tablelog.jobs.markers.MarkerTimes;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.write.WriterOptions;
 import java.time.Instant;

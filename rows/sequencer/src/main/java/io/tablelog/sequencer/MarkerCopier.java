@@ -8,7 +8,9 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableDefinitionCodec;
-import io.tablelog.jobs.compaction.MarkerTimes;
+import io.tablelog.jobs.markers.KeyDigests;
+import io.tablelog.jobs.markers.MarkerTimes;
+import io.tablelog.jobs.markers.MarkerWriter;
 import io.tablelog.parquet.batch.LongVector;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
@@ -16,7 +18,6 @@ import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.WriterOptions;
-import io.tablelog.sequencer.index.KeyDigests;
 import io.tablelog.sequencer.index.KeySet;
 import io.tablelog.sequencer.index.StoredRow;
 import io.tablelog.storage.ObjectStore;
@@ -130,7 +131,7 @@ final class MarkerCopier {
               }
             });
     for (int keyNumber : keys.sortKeys()) {
-      markers.writeMarker(keys, keyNumber, sequences[keyNumber]);
+      markers.writeMarker(keys.getKeys(), keyNumber, sequences[keyNumber]);
     }
     long oldestTimeMs =
         inputs.stream().map(getDeletionTime).mapToLong(Instant::toEpochMilli).min().orElseThrow();

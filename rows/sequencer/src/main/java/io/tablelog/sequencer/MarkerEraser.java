@@ -10,7 +10,7 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.FileGroups;
-import io.tablelog.jobs.compaction.MarkerTimes;
+import io.tablelog.jobs.markers.MarkerTimes;
 import io.tablelog.parquet.store.FileStores;
 import java.time.Instant;
 import java.util.List;

@@ -35,6 +35,16 @@ record NamedFields(BitSet columns, Set<Integer> omittedMemberIds, BitSet partial
     return new NamedFields(columns, ImmutableSet.copyOf(memberIds), partial);
   }
 
+  /** Returns the fields in {@code subset}, which has no column that this lacks. */
+  NamedFields retainColumns(BitSet subset) {
+    if (subset.equals(columns)) {
+      return this;
+    }
+    BitSet partial = (BitSet) partialColumns.clone();
+    partial.and(subset);
+    return new NamedFields(subset, omittedMemberIds, partial);
+  }
+
   boolean isComplete(int columnCount) {
     return columns.cardinality() == columnCount && partialColumns.isEmpty();
   }

@@ -4,6 +4,7 @@ import io.tablelog.client.FileAllocator;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableProperties;
+import io.tablelog.jobs.markers.MarkerWriter;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.write.TableWriter;
@@ -37,7 +38,6 @@ record NewFileWriter(
       writer.finishOpenFiles();
       if (changes.hasSequenceColumn()) {
         try (var markers = MarkerWriter.createForKeys(definition, store, allocator, options)) {
-          markers.setLimitsPartitions(limitsPartitions);
           writeMarkers(changes, markers);
           files.addAll(markers.finishFiles(vectors, timeMs));
         }
@@ -49,11 +49,14 @@ record NewFileWriter(
     return files;
   }
 
-  private static void writeMarkers(GroupChanges changes, MarkerWriter markers) {
+  private void writeMarkers(GroupChanges changes, MarkerWriter markers) {
     for (int keyNumber = 0; keyNumber < changes.getKeys().getKeyCount(); keyNumber++) {
-      OptionalLong sequence = changes.getState(keyNumber).findDeleteSequence();
+      OptionalLong sequence = changes.findNewMarker(keyNumber);
       if (sequence.isPresent()) {
-        markers.writeMarker(changes.getKeys(), keyNumber, sequence.getAsLong());
+        markers.writeMarker(changes.getKeys().getKeys(), keyNumber, sequence.getAsLong());
+        if (limitsPartitions) {
+          NewRowWriter.checkPartitionCount(markers.getPartitionCount());
+        }
       }
     }
   }

@@ -221,8 +221,12 @@ final class NewRowWriter {
   }
 
   static void checkPartitionCount(TableWriter writer) {
+    checkPartitionCount(writer.getPartitionCount());
+  }
+
+  static void checkPartitionCount(int partitionCount) {
     checkArgument(
-        writer.getPartitionCount() <= MAX_PARTITION_COUNT,
+        partitionCount <= MAX_PARTITION_COUNT,
         "The change batch exceeds the limit of %s partitions; split it, or partition by a column with fewer values",
         MAX_PARTITION_COUNT);
   }

@@ -23,8 +23,10 @@ import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.PredicateWidening;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.service.TableService;
+import io.tablelog.jobs.markers.ReplacedMarkers;
 import io.tablelog.jobs.rewrite.ContendedCommit;
 import io.tablelog.parquet.deletion.DeletedPositions;
 import io.tablelog.parquet.deletion.DeletionVectorReader;
@@ -208,11 +210,11 @@ public final class ShardedCommit {
     TaskUploads.checkUploads(
         table.getObjectStore(), Lists.transform(results, ChangeShard.Output::newFiles));
     Streams.forEachPair(pending.stream(), results.stream(), outputs::put);
-    return uploadVectors(files, timeMs);
+    return uploadVectors(definition, files, timeMs);
   }
 
   /** Combines the outputs, several of which may delete rows of one file. */
-  private GroupEdits uploadVectors(List<DataFile> files, long timeMs) {
+  private GroupEdits uploadVectors(TableDefinition definition, List<DataFile> files, long timeMs) {
     List<DataFile> added = new ArrayList<>();
     Map<String, RoaringBitmap> positionsByPath = new HashMap<>();
     for (ChangeShard.Output output : outputs.values()) {
@@ -238,7 +240,16 @@ public final class ShardedCommit {
     for (DataFile file : removed) {
       DeletedPositions current = vectors.next();
       RoaringBitmap additional = requireNonNull(positionsByPath.get(file.getPhysicalPath()));
-      if (additional.getLongCardinality() < file.getLiveRowCount()) {
+      if (MarkerFiles.isMarkerFile(file)) {
+        added.addAll(
+            ReplacedMarkers.rewriteFile(
+                definition,
+                table.getObjectStore(),
+                transaction.getFileAllocator(),
+                file,
+                additional,
+                table.getClock().instant()));
+      } else if (additional.getLongCardinality() < file.getLiveRowCount()) {
         added.add(
             file.withDeletionVector(
                 writer.extendVector(file, current, additional, timeMs).vector()));

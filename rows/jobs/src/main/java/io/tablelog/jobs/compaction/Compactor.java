@@ -25,6 +25,7 @@ import io.tablelog.jobs.FileGroups;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.StorageFailures;
 import io.tablelog.jobs.compaction.PartitionPlan.Summary;
+import io.tablelog.jobs.markers.MarkerTimes;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.storage.StorageException;
 import java.time.Duration;

@@ -9,6 +9,7 @@ import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.jobs.markers.MarkerTimes;
 import io.tablelog.parquet.copy.FileCopy;
 import io.tablelog.parquet.read.DataFileReader;
 import io.tablelog.parquet.read.TableReader;

@@ -6,6 +6,7 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableDefinitionCodec;
+import io.tablelog.jobs.markers.MarkerTimes;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;

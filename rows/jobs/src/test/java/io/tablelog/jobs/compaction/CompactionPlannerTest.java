@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
 import io.tablelog.jobs.FileGroups;
+import io.tablelog.jobs.markers.MarkerTimes;
 import io.tablelog.storage.MemoryObjectStore;
 import java.time.Duration;
 import java.time.Instant;

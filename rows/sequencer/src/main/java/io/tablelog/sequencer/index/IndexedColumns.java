@@ -3,6 +3,7 @@ package io.tablelog.sequencer.index;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimaryKey;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.jobs.markers.KeyDigests;
 import io.tablelog.parquet.format.RowLineage;
 import java.util.ArrayList;
 import java.util.List;

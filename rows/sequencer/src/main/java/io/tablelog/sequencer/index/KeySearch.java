@@ -14,6 +14,7 @@ import io.tablelog.core.runtime.LazyValues;
 import io.tablelog.core.schema.PartitionField;
 import io.tablelog.core.schema.PrimaryKey;
 import io.tablelog.core.schema.Value;
+import io.tablelog.jobs.markers.KeyDigests;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.batch.ScalarVector;
 import io.tablelog.parquet.deletion.DeletedPositions;

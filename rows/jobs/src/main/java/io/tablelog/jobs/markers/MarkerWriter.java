@@ -1,4 +1,4 @@
-package io.tablelog.sequencer;
+package io.tablelog.jobs.markers;
 
 import com.google.common.collect.Maps;
 import io.tablelog.client.FileAllocator;
@@ -20,12 +20,12 @@ import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
 import io.tablelog.parquet.write.TableWriter;
 import io.tablelog.parquet.write.WriterOptions;
-import io.tablelog.sequencer.index.KeyDigests;
-import io.tablelog.sequencer.index.KeySet;
 import io.tablelog.storage.ObjectStore;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -33,11 +33,11 @@ import org.roaringbitmap.RoaringBitmap;
  * Writes delete markers to {@link MarkerFiles}. A marker is a valid row of the table, so that every
  * reader can open its file: a required column outside the key has a placeholder.
  */
-final class MarkerWriter implements AutoCloseable {
+public final class MarkerWriter implements AutoCloseable {
   private final TableWriter writer;
   private final RowBatch placeholders;
   private final int keyColumnCount;
-  private boolean limitsPartitions = true;
+  private final RowBatch digests = new RowBatch(KeyDigests.COLUMNS.subList(0, 1));
 
   /** For each column of the table, its index among the key and sequence columns, or -1. */
   private final int[] addressIndexes;
@@ -61,7 +61,7 @@ final class MarkerWriter implements AutoCloseable {
     addressIndexes = columns.stream().mapToInt(column -> addressIds.indexOf(column.id())).toArray();
   }
 
-  static MarkerWriter createForKeys(
+  public static MarkerWriter createForKeys(
       TableDefinition definition,
       ObjectStore store,
       FileAllocator allocator,
@@ -74,27 +74,38 @@ final class MarkerWriter implements AutoCloseable {
             () -> MarkerFiles.derivePath(allocator.allocatePath(), key),
             options),
         Map.of(),
-        ChangeBatch.listAddressColumns(definition));
+        listMarkerColumns(definition));
   }
 
-  /** Returns a writer whose keys are {@link KeyDigests}. */
-  static MarkerWriter createForDigests(
+  /** Returns a writer for {@link #writeDigest}. */
+  public static MarkerWriter createForDigests(
       TableDefinition definition, ObjectStore store, FileAllocator allocator) {
     PrimaryKey key = definition.findPrimaryKey().orElseThrow();
+    return createForDigests(
+        definition, store, () -> MarkerFiles.deriveDigestPath(allocator.allocatePath(), key));
+  }
+
+  static MarkerWriter createForDigests(
+      TableDefinition definition, ObjectStore store, Supplier<String> allocatePath) {
     return new MarkerWriter(
-        new TableWriter(
-            definition,
-            store,
-            () -> MarkerFiles.deriveDigestPath(allocator.allocatePath(), key),
-            WriterOptions.DEFAULT.withLineage(true)),
-        Maps.toMap(ChangeBatch.listAddressColumns(definition), column -> createZero(column.type())),
+        new TableWriter(definition, store, allocatePath, WriterOptions.DEFAULT.withLineage(true)),
+        Maps.toMap(listMarkerColumns(definition), column -> createZero(column.type())),
         KeyDigests.COLUMNS);
   }
 
+  /** Returns the key columns, and then the sequence column, which the table must have. */
+  public static List<Field> listMarkerColumns(TableDefinition definition) {
+    PrimaryKey key = definition.findPrimaryKey().orElseThrow();
+    return Stream.concat(
+            definition.getKeyFields().stream(),
+            Stream.of(key.findSequenceField(definition.getSchema()).orElseThrow()))
+        .toList();
+  }
+
   /** Matches the rows of {@link #createForDigests}, whose key and sequence columns are all zero. */
-  static Predicate matchDigestFiles(TableDefinition definition) {
+  public static Predicate matchDigestFiles(TableDefinition definition) {
     return Predicates.and(
-        ChangeBatch.listAddressColumns(definition).stream()
+        listMarkerColumns(definition).stream()
             .map(
                 column ->
                     Predicates.equal(
@@ -102,13 +113,23 @@ final class MarkerWriter implements AutoCloseable {
             .toList());
   }
 
-  void setLimitsPartitions(boolean limited) {
-    limitsPartitions = limited;
+  /** Returns the number of partitions that have got markers. */
+  public int getPartitionCount() {
+    return writer.getPartitionCount();
   }
 
-  void writeMarker(KeySet keys, int keyNumber, long sequence) {
+  /** Writes a marker with a digest of {@link KeyDigests}. */
+  public void writeDigest(long digest, long sequence) {
+    digests.clearRows();
+    ((LongVector) digests.getColumn(0)).appendLong(digest);
+    digests.finishRows(1);
+    writeMarker(digests, 0, sequence);
+  }
+
+  /** Writes a marker for the key in the first columns of {@code keys}. */
+  public void writeMarker(RowBatch keys, int rowIndex, long sequence) {
     writer.writeRow(
-        keys.getKeys(),
+        keys,
         (output, keyColumns) -> {
           for (int column = 0; column < addressIndexes.length; column++) {
             if (addressIndexes[column] < 0) {
@@ -116,20 +137,17 @@ final class MarkerWriter implements AutoCloseable {
             } else if (addressIndexes[column] < keyColumnCount) {
               output
                   .getColumn(column)
-                  .appendValue(keyColumns.getColumn(addressIndexes[column]), keyNumber);
+                  .appendValue(keyColumns.getColumn(addressIndexes[column]), rowIndex);
             } else {
               ((LongVector) output.getColumn(column)).appendLong(sequence);
             }
           }
           output.finishRows(1);
         });
-    if (limitsPartitions) {
-      NewRowWriter.checkPartitionCount(writer);
-    }
   }
 
   /** Uploads the files, and returns them with vectors that the caller must still upload. */
-  List<DataFile> finishFiles(DeletionVectorWriter vectors, long deletionTimeMs) {
+  public List<DataFile> finishFiles(DeletionVectorWriter vectors, long deletionTimeMs) {
     return writer.finishFiles().stream()
         .map(
             file ->

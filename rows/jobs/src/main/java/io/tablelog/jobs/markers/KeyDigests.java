@@ -1,4 +1,4 @@
-package io.tablelog.sequencer.index;
+package io.tablelog.jobs.markers;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;

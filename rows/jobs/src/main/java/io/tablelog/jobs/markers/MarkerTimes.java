@@ -1,4 +1,4 @@
-package io.tablelog.jobs.compaction;
+package io.tablelog.jobs.markers;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  */
 public final class MarkerTimes {
   /** Clocks that differ by more than this do not agree, as in cleanup. */
-  static final Duration MAX_SKEW = Duration.ofMinutes(5);
+  public static final Duration MAX_SKEW = Duration.ofMinutes(5);
 
   private static final int MAX_CACHED_FILE_COUNT = 1 << 16;
   private static final int CONCURRENT_REQUEST_COUNT = 64;
