@@ -9,6 +9,25 @@ import com.google.common.hash.Hashing;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.schema.TableProperties;
+import io.tablelog.flink.connection.TableConnection;
+import io.tablelog.flink.row.RowConverter;
+import io.tablelog.flink.sink.JobWriterIds;
+import io.tablelog.flink.sink.PendingBatch;
+import io.tablelog.flink.sink.RunId;
+import io.tablelog.flink.sink.SinkSettings;
+import io.tablelog.flink.sink.TargetRead;
+import io.tablelog.flink.sink.WriteResult;
+import io.tablelog.flink.sink.commit.BatchAggregator;
+import io.tablelog.flink.sink.commit.BatchCommitter;
+import io.tablelog.flink.sink.commit.CutOverCheck;
+import io.tablelog.flink.sink.graph.ChangeOperator;
+import io.tablelog.flink.sink.graph.JobInput;
+import io.tablelog.flink.sink.graph.OriginPartitioner;
+import io.tablelog.flink.sink.graph.SubmissionChecks;
+import io.tablelog.flink.sink.write.BatchWriter;
+import io.tablelog.flink.sink.write.ChangeWriter;
+import io.tablelog.flink.sink.write.KeyOrigins;
+import io.tablelog.flink.sink.write.TablelogSinkWriter;
 import io.tablelog.parquet.write.TableWriter;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
@@ -79,7 +98,7 @@ final class CommittingSink extends TablelogSink
     this.writerIds = JobWriterIds.getForNextJob();
   }
 
-  /** Creates a sink for the output of a {@link BatchingOperator} or a {@link ChangeOperator}. */
+  /** Creates a sink for the output of a {@code BatchingOperator} or a {@link ChangeOperator}. */
   CommittingSink(
       SinkSettings settings,
       Statement statement,
@@ -102,7 +121,7 @@ final class CommittingSink extends TablelogSink
                     context.metricGroup().getAllVariables().get(ScopeFormat.SCOPE_OPERATOR_ID)));
     TablelogSinkWriter writer =
         new TablelogSinkWriter(
-            TableClient.openTable(settings, runId.formatLeaseOwner()),
+            settings.openTable(runId.formatLeaseOwner()),
             settings,
             createWriterFactory(context),
             context.metricGroup());
@@ -312,7 +331,7 @@ final class CommittingSink extends TablelogSink
             settings,
             targetReads,
             RunId.of(context.getJobInfo().getJobId(), sinkId),
-            () -> TableClient.openTable(settings, TableConnection.DEFAULT_OWNER));
+            () -> settings.openTable(TableConnection.DEFAULT_OWNER));
     if (context.getTaskInfo().getIndexOfThisSubtask() == 0) {
       committer.registerMetrics(context.metricGroup());
     }

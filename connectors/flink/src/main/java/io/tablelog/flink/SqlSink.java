@@ -5,6 +5,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.grpc.Context;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.StructType;
+import io.tablelog.flink.row.FieldMatching;
+import io.tablelog.flink.sink.JobWriterIds;
+import io.tablelog.flink.sink.SinkSettings;
+import io.tablelog.flink.sink.graph.BatchingOperator;
+import io.tablelog.flink.sink.graph.ChangeOperator;
+import io.tablelog.flink.sink.graph.DecimalRescalingPartitioner;
+import io.tablelog.flink.sink.graph.InputChaining;
+import io.tablelog.flink.sink.graph.WriterSelector;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -122,7 +130,7 @@ final class SqlSink implements DynamicTableSink {
         defersDeletes, fillsOnlyNewTable, mayReplaceTable && !hasColumnList);
   }
 
-  /** Returns the statement's column list, or else the SQL schema, as in {@link ChangeRouter}. */
+  /** Returns the statement's column list, or else the SQL schema, as in {@code ChangeRouter}. */
   private BitSet findNamedColumns(Context context, RowType type) {
     List<String> names = new ArrayList<>();
     for (int[] path : context.getTargetColumns().orElse(new int[0][])) {

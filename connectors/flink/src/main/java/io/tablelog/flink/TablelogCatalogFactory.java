@@ -1,6 +1,9 @@
 package io.tablelog.flink;
 
 import com.google.common.collect.Sets;
+import io.tablelog.flink.connection.FlinkVersions;
+import io.tablelog.flink.connection.TableConnection;
+import io.tablelog.flink.sql.SqlCatalog;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;

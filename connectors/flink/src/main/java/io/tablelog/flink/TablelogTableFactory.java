@@ -5,6 +5,13 @@ import com.google.common.collect.Sets;
 import io.grpc.Context;
 import io.tablelog.client.Catalog;
 import io.tablelog.core.service.TableNames;
+import io.tablelog.flink.connection.FlinkVersions;
+import io.tablelog.flink.connection.TableConnection;
+import io.tablelog.flink.sink.SinkSettings;
+import io.tablelog.flink.sql.CallStack;
+import io.tablelog.flink.sql.SqlCatalog;
+import io.tablelog.flink.sql.SqlSchemaChecks;
+import io.tablelog.flink.sql.SqlSource;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -34,14 +41,6 @@ public final class TablelogTableFactory
       ConfigOptions.key("warehouse").stringType().noDefaultValue();
   static final ConfigOption<String> TABLE =
       ConfigOptions.key("table").stringType().noDefaultValue();
-
-  /** Set by {@link SqlCatalog}: the name of its table, which {@code LIKE} copies. */
-  static final ConfigOption<String> CATALOG_TABLE =
-      ConfigOptions.key("catalog-table").stringType().noDefaultValue();
-
-  /** Set by {@link SqlCatalog} for the target of {@code CREATE TABLE IF NOT EXISTS AS SELECT}. */
-  static final ConfigOption<Boolean> FILL_ONLY_NEW_TABLE =
-      ConfigOptions.key("fill-only-new-table").booleanType().defaultValue(false);
 
   private static final ConfigOption<String> SERVERS =
       ConfigOptions.key("servers").stringType().defaultValue("");
@@ -104,8 +103,8 @@ public final class TablelogTableFactory
         CONNECTION_OPTIONS,
         Set.of(
             TABLE,
-            CATALOG_TABLE,
-            FILL_ONLY_NEW_TABLE,
+            SqlCatalog.CATALOG_TABLE,
+            SqlCatalog.FILL_ONLY_NEW_TABLE,
             ALLOW_IGNORED_CHANGES,
             ASSUME_ALIGNED_STATE,
             ASSUME_ORDERED_CHANGES,
@@ -174,8 +173,8 @@ public final class TablelogTableFactory
   /** Refuses an unqualified name in a database that has the name of another namespace. */
   private static String getTableName(Context context, ReadableConfig options) {
     Optional<String> declaredName = options.getOptional(TABLE);
-    if (declaredName.isEmpty() && options.getOptional(CATALOG_TABLE).isPresent()) {
-      return options.get(CATALOG_TABLE);
+    if (declaredName.isEmpty() && options.getOptional(SqlCatalog.CATALOG_TABLE).isPresent()) {
+      return options.get(SqlCatalog.CATALOG_TABLE);
     }
     String name = declaredName.orElse(context.getObjectIdentifier().getObjectName());
     // A table descriptor has no database.
@@ -216,7 +215,7 @@ public final class TablelogTableFactory
    * that has the same columns.
    */
   private static void checkUnambiguousTarget(Context context, ReadableConfig options) {
-    String original = options.getOptional(CATALOG_TABLE).orElse(null);
+    String original = options.getOptional(SqlCatalog.CATALOG_TABLE).orElse(null);
     String ownName = context.getObjectIdentifier().getObjectName();
     if (options.getOptional(TABLE).isEmpty()
         && original != null
@@ -259,14 +258,14 @@ public final class TablelogTableFactory
         settings,
         context.getObjectIdentifier().asSummaryString(),
         context.getCatalogTable().getResolvedSchema(),
-        options.get(FILL_ONLY_NEW_TABLE),
+        options.get(SqlCatalog.FILL_ONLY_NEW_TABLE),
         mayReplaceTable(context, options));
   }
 
   /** Flink replaces no temporary table, and {@link SqlCatalog} sees the drop of its own. */
   private static boolean mayReplaceTable(Context context, ReadableConfig options) {
     return !context.isTemporary()
-        && options.getOptional(CATALOG_TABLE).isEmpty()
+        && options.getOptional(SqlCatalog.CATALOG_TABLE).isEmpty()
         && !options.get(ASSUME_INSERT)
         && CallStack.isExecutingSqlStatement();
   }

@@ -7,6 +7,17 @@ import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.flink.sink.RunId;
+import io.tablelog.flink.sink.SinkSettings;
+import io.tablelog.flink.sink.SinkState;
+import io.tablelog.flink.sink.commit.BatchSequence;
+import io.tablelog.flink.sink.commit.ChangeCommit;
+import io.tablelog.flink.sink.commit.ReadValidator;
+import io.tablelog.flink.sink.write.ChangeRouter;
+import io.tablelog.flink.sink.write.ChangeWriter;
+import io.tablelog.flink.sink.write.KeyOrigins;
+import io.tablelog.flink.sink.write.TablelogSinkWriter;
+import io.tablelog.flink.sink.write.WriterLease;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -99,7 +110,7 @@ class ChangeWriterTest {
         TablelogSink.builder(directory.toString(), "t").setUpsert(true).loadSettings();
     try (TablelogSinkWriter writer =
         new TablelogSinkWriter(
-            TableClient.openTable(settings, "test"),
+            settings.openTable("test"),
             settings,
             (store, allocatePath, rowListener) ->
                 new ChangeWriter(

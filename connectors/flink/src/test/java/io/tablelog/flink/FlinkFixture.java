@@ -6,6 +6,11 @@ import com.google.common.collect.Iterables;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.flink.row.RowConverter;
+import io.tablelog.flink.sink.SinkSettings;
+import io.tablelog.flink.sink.WriteResult;
+import io.tablelog.flink.sink.write.BatchWriter;
+import io.tablelog.flink.sink.write.TablelogSinkWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -98,7 +103,7 @@ abstract class FlinkFixture {
   static TablelogSinkWriter createWriter(TablelogSink.Builder sink) {
     SinkSettings settings = sink.loadSettings();
     return new TablelogSinkWriter(
-        TableClient.openTable(settings, "test"),
+        settings.openTable("test"),
         settings,
         BatchWriter.createAppendFactory(
             settings.definition(),

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import io.tablelog.client.LeaseInfo;
+import io.tablelog.flink.sink.write.TablelogSinkWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;

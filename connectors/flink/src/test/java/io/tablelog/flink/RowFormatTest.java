@@ -8,6 +8,8 @@ import io.tablelog.client.BatchId;
 import io.tablelog.client.Table;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.flink.row.RowConverter;
+import io.tablelog.flink.sink.write.TablelogSinkWriter;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;

@@ -3,6 +3,11 @@ package io.tablelog.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.flink.source.FileCursor;
+import io.tablelog.flink.source.SourceSettings;
+import io.tablelog.flink.source.SourceState;
+import io.tablelog.flink.source.SplitPlanner;
+import io.tablelog.flink.source.TableSplit;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.FileStores;
 import java.io.IOException;

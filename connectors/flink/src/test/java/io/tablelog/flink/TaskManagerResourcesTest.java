@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.flink.sink.write.TablelogSinkWriter;
 import java.io.File;
 import java.io.IOException;
 import java.net.URL;
