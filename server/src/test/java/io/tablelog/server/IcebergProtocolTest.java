@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tablelog.client.Append;
+import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicates;
@@ -75,7 +76,8 @@ final class IcebergProtocolTest extends ServerFixture {
       textBlock =
           """
       406 | UnsupportedOperationException | POST   | /plan        | {"start-snapshot-id": 1}
-      406 | UnsupportedOperationException | POST   | /plan        | {"snapshot-id": 1, "end-snapshot-id": 1}
+      400 | BadRequestException           | POST   | /plan        | {"snapshot-id": 1, "end-snapshot-id": 1}
+      400 | BadRequestException           | POST   | /metrics     | {"report-type": "scan-report"}
       406 | UnsupportedOperationException | POST   | /plan        | {"filter": {"type": "eq", "left": "tag", "right": "a"}}
       400 | BadRequestException           | POST   | /plan        | {"filter": {"type": "is-null", "child": {"type": "reference", "id": 9}}}
       404 | NoSuchPlanTaskException       | POST   | /tasks       | {"plan-task": "x"}
@@ -139,6 +141,74 @@ final class IcebergProtocolTest extends ServerFixture {
 
     table.alterTable(SchemaChange.addColumn("id", PrimitiveType.INT));
     assertThat(callTable("POST", "/plan", "{}").statusCode()).isEqualTo(406);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      406 | cannot be nested       | /namespaces                    | {"namespace": ["a", "b"]}
+      406 | have no properties     | /namespaces/default/properties | {"updates": {"a": "b"}}
+      406 | several tables         | /transactions/commit           | {"table-changes": []}
+      400 | unsupported_grant_type | /oauth/tokens                  | grant_type=client_credentials
+      """)
+  void refusesAnUnsupportedFeature(int status, String message, String path, String body) {
+    HttpResponse<String> response = callPath("POST", "/iceberg/v1" + path, body);
+
+    assertThat(response.statusCode()).isEqualTo(status);
+    assertThat(response.body()).contains(message);
+  }
+
+  @Test
+  void acceptsAValidMetricsReport() {
+    String report =
+        """
+        {"report-type": "commit-report", "table-name": "tags", "snapshot-id": 1,
+         "sequence-number": 1, "operation": "append", "metrics": {}}""";
+
+    assertThat(callTable("POST", "/metrics", report).statusCode()).isEqualTo(204);
+  }
+
+  @Test
+  void listsThePlanEndpointsOnlyWhereTheyWork() {
+    assertThat(callPath("GET", "/iceberg/v1/config", "").body()).contains("/plan", "/tasks");
+    assertThat(callPath("GET", "/iceberg-append/v1/config", "").body())
+        .contains("{table}")
+        .doesNotContain("/plan", "/tasks");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sales, orders", "default, orders"})
+  void refusesToChangeATableOutsideItsInitialDirectory(String namespace, String name) {
+    assertThat(
+            callPath("POST", "/iceberg/v1/namespaces", "{\"namespace\": [\"sales\"]}").statusCode())
+        .isEqualTo(200);
+    Catalog client = openClient(server);
+    client.createTable("sales.first", DEFINITION);
+    client.renameTable("sales.first", namespace + "." + name);
+    String path = "/iceberg/v1/namespaces/%s/tables/%s".formatted(namespace, name);
+
+    assertThat(callPath("DELETE", path, "").statusCode()).isEqualTo(403);
+    assertThat(callPath("POST", path, "{\"updates\": []}").statusCode()).isEqualTo(403);
+    client.dropTable(namespace + "." + name);
+    assertThat(callPath("DELETE", path, "").statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void coversEveryRowIdByTheRangeOfASnapshot() {
+    JsonNode metadata =
+        parseBody(
+                callPath(
+                    "GET",
+                    "/iceberg-v3/v1/namespaces/default/tables/" + TABLE + "?snapshots=refs",
+                    ""))
+            .get("metadata");
+
+    assertThat(metadata.at("/snapshots/0/first-row-id").asLong()).isZero();
+    assertThat(metadata.at("/snapshots/0/added-rows").asLong())
+        .isEqualTo(metadata.get("next-row-id").asLong())
+        .isGreaterThanOrEqualTo(300);
   }
 
   @Test
@@ -252,11 +322,14 @@ final class IcebergProtocolTest extends ServerFixture {
 
   private HttpResponse<String> callTable(
       String method, String suffix, String body, String... headers) {
+    return callPath(
+        method, "/iceberg/v1/namespaces/default/tables/" + TABLE + suffix, body, headers);
+  }
+
+  private HttpResponse<String> callPath(
+      String method, String path, String body, String... headers) {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(
-                server
-                    .getHttpUri()
-                    .resolve("/iceberg/v1/namespaces/default/tables/" + TABLE + suffix))
+        HttpRequest.newBuilder(server.getHttpUri().resolve(path))
             .method(method, HttpRequest.BodyPublishers.ofString(body));
     return sendRequest(http, headers.length == 0 ? request : request.headers(headers));
   }

@@ -1,5 +1,7 @@
 package io.tablelog.iceberg;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -7,6 +9,7 @@ import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.ExportReference;
 import io.tablelog.core.log.TableFormats;
+import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.ServiceException;
@@ -80,11 +83,9 @@ public final class IcebergCatalog implements AutoCloseable {
       return engine.runAtHead(
           head -> getExporter(table, head).loadHead(head, maxStaleness, context));
     }
-    return engine
-        .readSnapshot(reference.selector().get(), context)
+    return selectVersion(table, reference.selector().get(), context)
         .thenCompose(
-            selected ->
-                engine.runAtHead(head -> loadVersion(table, head, selected.getVersion(), context)));
+            version -> engine.runAtHead(head -> loadVersion(table, head, version, context)));
   }
 
   /**
@@ -97,12 +98,11 @@ public final class IcebergCatalog implements AutoCloseable {
     if (reference.selector().isEmpty()) {
       return engine.confirmHead().thenAccept(table::checkState);
     }
-    return engine
-        .readSnapshot(reference.selector().get(), context)
+    return selectVersion(table, reference.selector().get(), context)
         .thenAcceptBoth(
             engine.confirmHead(),
-            (selected, head) -> {
-              checkIncarnation(table, head, selected.getVersion());
+            (version, head) -> {
+              checkIncarnation(table, head, version);
               table.checkState(head);
             });
   }
@@ -148,6 +148,21 @@ public final class IcebergCatalog implements AutoCloseable {
             .publishIfDue(head);
       }
     }
+  }
+
+  private CompletableFuture<Long> selectVersion(
+      ExportedTable table, ReadRequest selector, RequestContext context) {
+    return resources
+        .pool()
+        .getEngine(table.name())
+        .readSnapshot(selector, context)
+        .thenCompose(
+            selected ->
+                selected.getExists()
+                    ? table
+                        .checkFiles(selected.getVersion(), context)
+                        .thenApply(unused -> selected.getVersion())
+                    : completedFuture(selected.getVersion()));
   }
 
   private CompletableFuture<LoadResponse> loadVersion(

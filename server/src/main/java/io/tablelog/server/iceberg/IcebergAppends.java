@@ -10,6 +10,8 @@ import io.tablelog.core.service.ServiceException;
 import io.tablelog.iceberg.TableReference;
 import io.tablelog.iceberg.plan.RequestBodies;
 import io.tablelog.iceberg.write.AppendRequest;
+import io.tablelog.iceberg.write.CommitRequirements;
+import io.tablelog.iceberg.write.FalseRequirementException;
 import io.tablelog.iceberg.write.IcebergAppender;
 import io.tablelog.server.http.HttpEndpoint;
 import io.tablelog.server.http.HttpRequest;
@@ -32,6 +34,19 @@ record IcebergAppends(IcebergAppender appender, RequestGate gate, String warehou
         .thenApply(IcebergEndpoint::wrapJson);
   }
 
+  /** Answers a commit that changes nothing, unless one of its requirements is false. */
+  CompletableFuture<HttpResponse> commitWithoutSnapshot(HttpRequest request) {
+    CommitRequirements requirements =
+        CommitRequirements.parseRequest(RequestBodies.parseObject(request.body()));
+    return loadTable(request)
+        .thenApply(
+            view -> {
+              requirements.checkView(view::body);
+              return view;
+            })
+        .exceptionallyCompose(IcebergAppends::reportFalseRequirement);
+  }
+
   /**
    * Finds the table by the location of the snapshot, because its name may have changed since an
    * earlier copy of the request landed.
@@ -49,7 +64,8 @@ record IcebergAppends(IcebergAppender appender, RequestGate gate, String warehou
             authorization ->
                 commitUnderCurrentName(request.caller(), directory, authorization, append)
                     .thenApply(IcebergEndpoint::wrapJson)
-                    .exceptionallyCompose(IcebergAppends::reportUnknownOutcome));
+                    .exceptionallyCompose(IcebergAppends::reportUnknownOutcome)
+                    .exceptionallyCompose(IcebergAppends::reportFalseRequirement));
   }
 
   /** The log denies an attempt that a rename overtakes. A repeated request lands at most once. */
@@ -75,6 +91,14 @@ record IcebergAppends(IcebergAppender appender, RequestGate gate, String warehou
     return CompletableFuture.failedFuture(
         new IllegalArgumentException(
             "This catalog is write-only; read through " + IcebergEndpoint.PATH));
+  }
+
+  private static CompletableFuture<HttpResponse> reportFalseRequirement(Throwable wrapped) {
+    return Futures.unwrapFailure(wrapped) instanceof FalseRequirementException refusal
+        ? CompletableFuture.completedFuture(
+            HttpResponse.ofError(
+                409, "CommitFailedException", String.valueOf(refusal.getMessage())))
+        : CompletableFuture.failedFuture(wrapped);
   }
 
   private static CompletableFuture<HttpResponse> reportUnknownOutcome(Throwable wrapped) {

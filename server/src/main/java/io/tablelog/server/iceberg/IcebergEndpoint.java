@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableTable;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Table;
 import com.google.common.primitives.Longs;
 import io.tablelog.core.catalog.NameSuccession;
@@ -21,6 +23,7 @@ import io.tablelog.iceberg.TableReference;
 import io.tablelog.iceberg.export.ReaderRules;
 import io.tablelog.iceberg.metadata.CatalogNames;
 import io.tablelog.iceberg.plan.PlannedTable;
+import io.tablelog.iceberg.plan.RequestBodies;
 import io.tablelog.iceberg.plan.ScanPlanner;
 import io.tablelog.iceberg.plan.UnsupportedPlanException;
 import io.tablelog.iceberg.write.IcebergAppender;
@@ -44,6 +47,7 @@ import org.apache.iceberg.exceptions.NoSuchPlanTaskException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.exceptions.NoSuchViewException;
 import org.apache.iceberg.exceptions.NoSuchWarehouseException;
+import org.apache.iceberg.rest.requests.ReportMetricsRequestParser;
 
 /** Routes the requests of the Iceberg REST protocol. */
 public final class IcebergEndpoint {
@@ -63,8 +67,6 @@ public final class IcebergEndpoint {
           "GET /v1/{prefix}/namespaces/{namespace}/tables",
           "GET " + TABLE_TEMPLATE,
           "HEAD " + TABLE_TEMPLATE,
-          "POST " + TABLE_TEMPLATE + "/plan",
-          "POST " + TABLE_TEMPLATE + "/tasks",
           "POST /v1/{prefix}/namespaces",
           "DELETE /v1/{prefix}/namespaces/{namespace}",
           "POST /v1/{prefix}/tables/rename",
@@ -82,6 +84,9 @@ public final class IcebergEndpoint {
           "POST " + TABLE_TEMPLATE,
           "DELETE " + TABLE_TEMPLATE);
 
+  private static final List<String> PLAN_ENDPOINTS =
+      List.of("POST " + TABLE_TEMPLATE + "/plan", "POST " + TABLE_TEMPLATE + "/tasks");
+
   /** pyiceberg's plan requests do not name the snapshot that it loaded. */
   private static final Map<String, String> OVERRIDES =
       Map.of("rest-scan-planning-enabled", "false");
@@ -94,6 +99,15 @@ public final class IcebergEndpoint {
 
   private static final HttpResponse NOT_FOUND =
       HttpResponse.ofError(404, "NotFoundException", "The catalog has no such resource");
+  private static final HttpResponse NO_TOKEN_EXCHANGE =
+      HttpResponse.ofJson(
+          400,
+          Map.of(
+              "error",
+              "unsupported_grant_type",
+              "error_description",
+              "This catalog issues no tokens; set the client's token instead of its credential"));
+
   private static final Map<Class<?>, Integer> STATUSES_BY_EXCEPTION =
       Map.of(
           NoSuchTableException.class,
@@ -142,7 +156,10 @@ public final class IcebergEndpoint {
 
   /** Serves the catalog under {@code path} on {@code listener}. */
   public void addRoutes(HttpListener listener, String path) {
-    addRoutes(listener, path, createRoutes());
+    addRoutes(
+        listener,
+        path,
+        createRoutes(ImmutableList.copyOf(Iterables.concat(ENDPOINTS, PLAN_ENDPOINTS))));
   }
 
   private void addRoutes(
@@ -159,9 +176,9 @@ public final class IcebergEndpoint {
   public void addAppendRoutes(HttpListener listener, IcebergAppender appender) {
     String table = "/v1/namespaces/{namespace}/tables/{table}";
     IcebergAppends appends = new IcebergAppends(appender, gate, pool.getStore().getLocation(""));
-    Table<String, String, HttpEndpoint> routes = HashBasedTable.create(createRoutes());
+    Table<String, String, HttpEndpoint> routes = HashBasedTable.create(createRoutes(ENDPOINTS));
     routes.put("GET", table, appends::loadTable);
-    routes.put("POST", table, appends::loadTable);
+    routes.put("POST", table, appends::commitWithoutSnapshot);
     for (String suffix : List.of("/plan", "/tasks", "/export")) {
       routes.put("POST", table + suffix, IcebergAppends::refuseRead);
     }
@@ -177,15 +194,15 @@ public final class IcebergEndpoint {
                 : serveByName.handleRequest(request));
   }
 
-  private Table<String, String, HttpEndpoint> createRoutes() {
+  private Table<String, String, HttpEndpoint> createRoutes(List<String> endpoints) {
     String namespace = "/v1/namespaces/{namespace}";
     String table = namespace + "/tables/{table}";
     String view = namespace + "/views/{view}";
     IcebergViews views = new IcebergViews(names);
-    HttpEndpoint acknowledgeRequest = request -> completedFuture(IcebergNames.NO_CONTENT);
+
     return ImmutableTable.<String, String, HttpEndpoint>builder()
-        .put("GET", "/v1/config", IcebergEndpoint::getConfiguration)
-        .put("HEAD", "/v1/config", IcebergEndpoint::getConfiguration)
+        .put("GET", "/v1/config", request -> describeCatalog(endpoints))
+        .put("HEAD", "/v1/config", request -> describeCatalog(endpoints))
         .put(
             "GET",
             "/v1/namespaces",
@@ -195,7 +212,7 @@ public final class IcebergEndpoint {
             namespace,
             request ->
                 completedFuture(IcebergNames.describeNamespace(IcebergNames.getNamespace(request))))
-        .put("HEAD", namespace, acknowledgeRequest)
+        .put("HEAD", namespace, request -> completedFuture(IcebergNames.NO_CONTENT))
         .put("GET", namespace + "/tables", names::listTables)
         .put("GET", table, this::loadTable)
         .put("HEAD", table, this::checkTable)
@@ -203,13 +220,21 @@ public final class IcebergEndpoint {
         .put("POST", table + "/tasks", this::fetchTasks)
         .put("GET", table + "/plan/{plan}", IcebergEndpoint::accessPlan)
         .put("DELETE", table + "/plan/{plan}", IcebergEndpoint::accessPlan)
-        .put("POST", table + "/metrics", acknowledgeRequest)
+        .put("POST", table + "/metrics", IcebergEndpoint::discardMetrics)
         .put("POST", table + "/export", this::exportTable)
-        .put("POST", table, request -> writes.refuseChange(getTable(request), request))
-        .put("DELETE", table, request -> writes.refuseChange(getTable(request), request))
+        .put("POST", table, request -> writes.refuseChange(getTable(request)))
+        .put("DELETE", table, request -> writes.refuseChange(getTable(request)))
         .put("POST", namespace + "/tables", writes::refuseTableCreation)
         .put("POST", namespace + "/register", writes::refuseTableCreation)
-        .put("POST", namespace + "/properties", IcebergEndpoint::refuseRequest)
+        .put(
+            "POST",
+            namespace + "/properties",
+            request -> refuseFeature("Namespaces have no properties"))
+        .put(
+            "POST",
+            "/v1/transactions/commit",
+            request -> refuseFeature("This catalog has no transactions over several tables"))
+        .put("POST", "/v1/oauth/tokens", request -> completedFuture(NO_TOKEN_EXCHANGE))
         .put("POST", "/v1/namespaces", names::createNamespace)
         .put("DELETE", namespace, names::dropNamespace)
         .put("POST", "/v1/tables/rename", names::renameTable)
@@ -232,9 +257,7 @@ public final class IcebergEndpoint {
         RuntimeException.class,
         failure -> {
           if (failure instanceof UnsupportedPlanException) {
-            return completedFuture(
-                HttpResponse.ofError(
-                    406, "UnsupportedOperationException", String.valueOf(failure.getMessage())));
+            return refuseFeature(String.valueOf(failure.getMessage()));
           }
           Integer status = STATUSES_BY_EXCEPTION.get(failure.getClass());
           String type = failure.getClass().getSimpleName();
@@ -344,10 +367,10 @@ public final class IcebergEndpoint {
     return "true".equals(request.headers().get(ReaderRules.EXEMPTION_HEADER));
   }
 
-  private static CompletableFuture<HttpResponse> getConfiguration(HttpRequest request) {
+  private static CompletableFuture<HttpResponse> describeCatalog(List<String> endpoints) {
     return completedFuture(
         HttpResponse.ofJson(
-            200, Map.of("defaults", Map.of(), "overrides", OVERRIDES, "endpoints", ENDPOINTS)));
+            200, Map.of("defaults", Map.of(), "overrides", OVERRIDES, "endpoints", endpoints)));
   }
 
   private CompletableFuture<HttpResponse> checkTable(HttpRequest request) {
@@ -397,6 +420,16 @@ public final class IcebergEndpoint {
     return gate.authorizeAtHead(request.caller(), table, Right.ADMIN)
         .thenCompose(unused -> catalog.exportTable(table, icebergFormat, acceptsAllFiles(request)))
         .thenApply(response -> wrapJson(response.json()));
+  }
+
+  /** Iceberg's parser throws {@link IllegalArgumentException} for an invalid report. */
+  private static CompletableFuture<HttpResponse> discardMetrics(HttpRequest request) {
+    var unused = ReportMetricsRequestParser.fromJson(RequestBodies.parseObject(request.body()));
+    return completedFuture(IcebergNames.NO_CONTENT);
+  }
+
+  static CompletableFuture<HttpResponse> refuseFeature(String message) {
+    return completedFuture(HttpResponse.ofError(406, "UnsupportedOperationException", message));
   }
 
   private static CompletableFuture<HttpResponse> refuseRequest(HttpRequest request) {

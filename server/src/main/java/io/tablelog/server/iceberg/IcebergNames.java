@@ -88,7 +88,11 @@ record IcebergNames(EnginePool pool, RequestGate gate, Scheduler scheduler) {
 
   /** Discards the namespace's properties, because clients add an owner by themselves. */
   CompletableFuture<HttpResponse> createNamespace(HttpRequest request) {
-    String namespace = getNamespace(RequestBodies.parseObject(request.body()));
+    JsonNode body = RequestBodies.parseObject(request.body());
+    String namespace = getNamespace(body);
+    if (body.get("namespace").size() > 1) {
+      return IcebergEndpoint.refuseFeature("Namespaces cannot be nested: " + namespace);
+    }
     return submitChange(request, CatalogChange.newBuilder().setCreateNamespace(namespace))
         .thenApply(
             response -> {

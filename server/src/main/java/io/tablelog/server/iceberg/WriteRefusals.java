@@ -34,11 +34,17 @@ record WriteRefusals(IcebergNames names) {
             });
   }
 
-  CompletableFuture<HttpResponse> refuseChange(String name, HttpRequest request) {
-    return isReadable(name, request)
+  /**
+   * Refuses a change of the table in {@code directory}, to which the request's name has resolved.
+   */
+  CompletableFuture<HttpResponse> refuseChange(String directory) {
+    return names
+        .pool()
+        .getEngine(directory)
+        .confirmHead()
         .thenApply(
-            exists -> {
-              CatalogNames.requireTable(IcebergNames.getNamespace(request), name, exists);
+            head -> {
+              CatalogNames.requireTable(directory, head.getHeader().hasDefinition());
               return READ_ONLY;
             });
   }

@@ -10,6 +10,8 @@ import io.tablelog.client.Catalog;
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.ReplicaPromotion;
 import io.tablelog.core.cleanup.CleanupOptions;
+import io.tablelog.core.schema.PrimitiveType;
+import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.state.StagedObject;
 import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
@@ -19,6 +21,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that repeat a file name or an epoch, with or without repeating its rows. */
@@ -96,6 +100,56 @@ class IcebergAppendRetryTest extends IcebergAppendFixture {
         "iceberg-deleted-upload-of-equal-size-is-skipped",
         "expected: 400 but was: 200",
         () -> assertThat(status).isEqualTo(400));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      409 | {"type": "assert-table-uuid", "uuid": "00000000-0000-0000-0000-000000000000"}
+      409 | {"type": "assert-create"}
+      409 | {"type": "assert-ref-snapshot-id", "ref": "audit", "snapshot-id": 1}
+      409 | {"type": "assert-last-assigned-field-id", "last-assigned-field-id": 3}
+      409 | {"type": "assert-current-schema-id", "current-schema-id": 7}
+      409 | {"type": "assert-last-assigned-partition-id", "last-assigned-partition-id": 7}
+      409 | {"type": "assert-default-spec-id", "default-spec-id": 7}
+      409 | {"type": "assert-default-sort-order-id", "default-sort-order-id": 7}
+      400 | {"type": "assert-view-uuid", "uuid": "00000000-0000-0000-0000-000000000000"}
+      400 | {"type": "assert-unknown"}
+      400 | {"type": "assert-table-uuid"}
+      200 | {"type": "assert-ref-snapshot-id", "ref": "main", "snapshot-id": 7}
+      200 | {"type": "assert-last-assigned-field-id", "last-assigned-field-id": 2}, {"type": "assert-default-spec-id", "default-spec-id": 0}
+      """)
+  void checksEveryRequirementButTheSnapshotId(int expectedStatus, String requirements) {
+    String append = prepareRequest(beginAppend(writeFile(1, "a")));
+
+    for (String request : List.of("{\"updates\": []}", append)) {
+      assertResponse(sendRequest(addRequirements(request, requirements)), expectedStatus, "");
+    }
+    assertThat(readIds()).hasSize(expectedStatus == 200 ? 1 : 0);
+  }
+
+  @Test
+  void acknowledgesARepeatedRequestWhoseRequirementHasBecomeFalse() {
+    String requirement =
+        "{\"type\": \"assert-last-assigned-field-id\", \"last-assigned-field-id\": 2}";
+    String request = addRequirements(prepareRequest(beginAppend(writeFile(1, "a"))), requirement);
+    DataFile refusedFile = writeFile(2, "a");
+    assertResponse(sendRequest(request), 200, "");
+    table.alterTable(SchemaChange.addColumn("note", PrimitiveType.STRING));
+
+    assertResponse(sendRequest(request), 200, "");
+    assertResponse(
+        sendRequest(addRequirements(prepareRequest(beginAppend(refusedFile)), requirement)),
+        409,
+        "CommitFailedException");
+    assertResponse(sendAppend(beginAppend(refusedFile)), 200, "");
+    assertThat(readIds()).containsExactly(1, 2);
+  }
+
+  private static String addRequirements(String request, String requirements) {
+    return "{\"requirements\": [" + requirements + "], " + request.substring(1);
   }
 
   @Test

@@ -21,7 +21,6 @@ import io.tablelog.migration.Migration;
 import io.tablelog.migration.MigrationOptions;
 import io.tablelog.parquet.format.ParquetFooter;
 import io.tablelog.server.TableServer;
-import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,13 +42,12 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.Record;
-import org.apache.iceberg.exceptions.NoSuchTableException;
-import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.hadoop.HadoopTables;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -192,12 +190,17 @@ class IcebergForeignFileTest extends IcebergAppendFixture {
                     .forEach(listed -> {}))
         .isInstanceOf(VersionUnavailableException.class);
 
-    List<Object> notes = readNotesUnlessRefused(catalogPath, "migrated:v" + alterVersion);
+    RESTCatalog reader = openReader(catalogPath).catalog();
 
-    KnownBugs.expectFailure(
-        "fix17-iceberg-catalog-serves-refused-alteration-version",
-        "\\[\"dropped\"\\] not to contain",
-        () -> assertThat(notes).doesNotContain("dropped"));
+    assertThatThrownBy(
+            () -> reader.loadTable(TableIdentifier.of("default", "migrated:v" + alterVersion)))
+        .hasMessageContaining("changed the name mapping");
+    assertThat(reader.loadTable(TableIdentifier.of("default", "migrated")).snapshots())
+        .extracting(snapshot -> snapshot.snapshotId())
+        .contains(alterVersion + 1)
+        .doesNotContain(alterVersion);
+    assertThat(readNotes(catalogPath, "migrated:v" + (alterVersion - 1)))
+        .containsExactly("dropped");
   }
 
   @Test
@@ -334,16 +337,9 @@ class IcebergForeignFileTest extends IcebergAppendFixture {
     return new IcebergReader(openCatalog(server, path, Map.of()));
   }
 
-  private List<Object> readNotesUnlessRefused(String catalogPath, String tableName)
-      throws IOException {
-    org.apache.iceberg.Table loaded;
-    try {
-      loaded =
-          openReader(catalogPath).catalog().loadTable(TableIdentifier.of("default", tableName));
-    } catch (NoSuchTableException | NotFoundException refusal) {
-      assertThat(refusal).hasMessageContaining("not available");
-      return List.of();
-    }
+  private List<Object> readNotes(String catalogPath, String tableName) throws IOException {
+    org.apache.iceberg.Table loaded =
+        openReader(catalogPath).catalog().loadTable(TableIdentifier.of("default", tableName));
     List<Object> notes = new ArrayList<>();
     try (CloseableIterable<FileScanTask> tasks = loaded.newScan().planFiles()) {
       for (FileScanTask task : tasks) {

@@ -12,6 +12,7 @@ import io.tablelog.core.format.MisreadFile;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.schema.StatisticsPolicy;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.state.MigrationSources;
 import io.tablelog.iceberg.metadata.ExportFiles;
 import io.tablelog.iceberg.metadata.IcebergLayout;
 import io.tablelog.iceberg.metadata.ManifestEncoder;
@@ -46,7 +47,9 @@ final class ExportBuilder {
   ExportBuilder(ExportedTable table, long version, SnapshotHistory history, ExportFiles output) {
     this.table = table;
     this.header = table.readHeader(version);
-    this.history = history.retainVersions(table.getRetainedVersion(), version - 1);
+    this.history =
+        omitUnreadableAlteration(
+            history.retainVersions(table.getRetainedVersion(), version - 1), table, header);
     this.output = output;
     this.layout = table.createLayout(header.getDefinition());
     this.statistics = selectStatistics(layout.getDefinition(), header.getFileCount());
@@ -71,6 +74,18 @@ final class ExportBuilder {
       definition.getPartitionSpec().fields().forEach(field -> fieldIds.add(field.sourceId()));
     }
     return StatisticsSelection.of(fieldIds);
+  }
+
+  /** A migration's step has a version between its alteration and its data entry. */
+  private static SnapshotHistory omitUnreadableAlteration(
+      SnapshotHistory history, ExportedTable table, TableHeader header) {
+    long version = header.getDefinitionVersion();
+    return MigrationSources.findSource(header).isPresent()
+            && !history.snapshots().isEmpty()
+            && history.getCurrent().getVersion() == version
+            && !table.hasReadableFiles(version)
+        ? history.retainVersions(0, version - 1)
+        : history;
   }
 
   /** Writes every manifest. */

@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.expression.BoundPredicate;
+import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.DataChange;
@@ -19,8 +20,12 @@ import io.tablelog.core.index.FilePage;
 import io.tablelog.core.index.FileSets;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.ChangesRequest;
+import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.TimestampedEntry;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.TableDefinitionCodec;
+import io.tablelog.core.service.RequestContext;
+import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.Exports;
 import io.tablelog.core.state.MigrationSources;
 import io.tablelog.core.state.TableState;
@@ -30,6 +35,7 @@ import io.tablelog.iceberg.metadata.IcebergLayout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** One table in one Iceberg format, and the reads that its exports need. The reads block. */
 public record ExportedTable(ExportResources resources, String name, int icebergFormat) {
@@ -99,6 +105,29 @@ public record ExportedTable(ExportResources resources, String name, int icebergF
 
   TableHeader readHeader(long version) {
     return getEngine().runAtVersion(version, state -> completedFuture(state.header())).join();
+  }
+
+  /** Returns false if Tablelog's own readers refuse the files of the retained {@code version}. */
+  boolean hasReadableFiles(long version) {
+    return Futures.recoverFailure(
+            checkFiles(version, RequestContext.NONE).thenApply(unused -> true),
+            ServiceException.class,
+            failure ->
+                failure.getCode() == ServiceException.Code.VERSION_UNAVAILABLE
+                    ? completedFuture(false)
+                    : CompletableFuture.failedFuture(failure))
+        .join();
+  }
+
+  /** Fails as a scan of {@code version} does if that is not available. Does not block. */
+  public CompletableFuture<?> checkFiles(long version, RequestContext context) {
+    return getEngine()
+        .readSnapshot(
+            ReadRequest.newBuilder()
+                .setVersion(version)
+                .setPredicate(PredicateCodec.encodePredicate(BoundPredicate.ALWAYS_FALSE))
+                .build(),
+            context);
   }
 
   FilePage readFiles(long version, StatisticsSelection selection, ByteString token, int byteCount) {

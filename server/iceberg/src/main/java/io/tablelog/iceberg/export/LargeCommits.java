@@ -33,7 +33,12 @@ final class LargeCommits {
         }
         layout = altered;
       } else if (isLargeChange(table, entry, fileCount)) {
-        return index;
+        // A load must not stop between the two entries of a migration's step.
+        boolean splitsStep =
+            index > 0
+                && entries.get(index - 1).hasAlter()
+                && !table.hasReadableFiles(entry.getVersion() - 1);
+        return splitsStep ? index - 1 : index;
       }
       fileCount +=
           entry.getData().getAdded().getFileCount() - entry.getData().getRemoved().getFileCount();

@@ -282,7 +282,8 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
             .put("operation", DataOperations.OVERWRITE);
     snapshot.getTotalsMap().forEach((name, total) -> summary.put(name, total.toString()));
     if (layout.hasRowIds()) {
-      json.put("first-row-id", snapshot.getNextRowId()).put("added-rows", 0);
+      // As an overwrite of the whole table, the snapshot covers every row id so far.
+      json.put("first-row-id", 0).put("added-rows", snapshot.getNextRowId());
     }
   }
 

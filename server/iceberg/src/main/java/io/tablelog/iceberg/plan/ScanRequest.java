@@ -40,6 +40,9 @@ record ScanRequest(ObjectNode json) {
       Set.of("start-snapshot-id", "end-snapshot-id");
 
   ScanRequest {
+    checkArgument(
+        !json.hasNonNull("snapshot-id") || INCREMENTAL_FIELDS.stream().noneMatch(json::hasNonNull),
+        "A plan request cannot have both 'snapshot-id' and a range of snapshots");
     json.forEachEntry(
         (name, value) -> {
           if (!value.isNull() && !SUPPORTED_FIELDS.contains(name)) {

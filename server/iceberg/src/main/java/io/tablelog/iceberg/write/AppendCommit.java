@@ -30,6 +30,8 @@ import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.StagedObject;
 import io.tablelog.core.state.StagedObject.Outcome;
 import io.tablelog.core.state.TableState;
+import io.tablelog.iceberg.metadata.IcebergLayout;
+import io.tablelog.iceberg.metadata.MetadataEncoder;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
 import java.time.Duration;
@@ -74,6 +76,7 @@ final class AppendCommit {
   private final Authorization authorization;
   private final Optional<BatchId> batchId;
   private final Optional<SparkEpoch> epoch;
+  private final CommitRequirements requirements;
   private final List<StagedObject> earlierManifestLists;
   private final StagedObject manifestList;
   private TableState head;
@@ -87,6 +90,7 @@ final class AppendCommit {
     this.authorization = authorization;
     this.batchId = request.batchId();
     this.epoch = request.findEpoch();
+    this.requirements = request.requirements();
     this.earlierManifestLists =
         request.listEarlierManifestLists().stream()
             .map(location -> StagingArea.parseLocation(engine.getStore(), location))
@@ -196,6 +200,7 @@ final class AppendCommit {
   private PreparedAppend prepareAppend() {
     TableHeader header = head.getHeader();
     checkTable(header);
+    requirements.checkView(() -> encodeView(header));
     epoch.ifPresent(current -> current.checkPredecessor(getBatches()));
     getStagingArea().checkReadable(manifestList);
     CompletableFuture<CommitResponse> renewal =
@@ -270,6 +275,17 @@ final class AppendCommit {
         TableProperties.REQUIRE_BATCH_ID,
         AppendRequest.WRITER_ID,
         AppendRequest.BATCH);
+  }
+
+  /** The request requires the definition version of {@code header}, which determines the view. */
+  private byte[] encodeView(TableHeader header) {
+    return MetadataEncoder.encodeWriteOnlyTable(
+        new IcebergLayout(
+            TableDefinitionCodec.decodeDefinition(header.getDefinition()), engine.getStore(), 2),
+        header,
+        StagedObject.getDirectory(manifestList.leaseId(), header.getIncarnation()),
+        context.scheduler().createUniqueId(),
+        List.of());
   }
 
   /** Commits {@code refusal}, unless the request's rows have landed since the attempt began. */

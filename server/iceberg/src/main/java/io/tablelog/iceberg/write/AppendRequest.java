@@ -18,7 +18,8 @@ import org.apache.iceberg.util.JsonUtil;
  *
  * @param snapshots a chain that starts at the write-only snapshot
  */
-public record AppendRequest(List<JsonNode> snapshots, Optional<BatchId> batchId) {
+public record AppendRequest(
+    List<JsonNode> snapshots, Optional<BatchId> batchId, CommitRequirements requirements) {
   private static final String PROPERTY_PREFIX = "tablelog.";
   static final String WRITER_ID = "tablelog.writer-id";
   static final String BATCH = "tablelog.batch";
@@ -67,7 +68,10 @@ public record AppendRequest(List<JsonNode> snapshots, Optional<BatchId> batchId)
             .distinct()
             .toList();
     checkArgument(batchIds.size() <= 1, "The snapshots of one request must have one batch id");
-    return new AppendRequest(snapshots, batchIds.isEmpty() ? Optional.empty() : batchIds.get(0));
+    return new AppendRequest(
+        snapshots,
+        batchIds.isEmpty() ? Optional.empty() : batchIds.get(0),
+        CommitRequirements.parseRequest(body));
   }
 
   /** Returns the directory, in the warehouse, of the table that the client has written to. */
