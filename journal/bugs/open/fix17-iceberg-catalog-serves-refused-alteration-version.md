@@ -5,5 +5,6 @@
   - Through the Iceberg catalog, with `VERSION AS OF` or `TABLE:vN`, in both Iceberg formats.
   - Through Tablelog's own readers, if it is the oldest retained version. Expiry by age never stops there, because both versions share a log object, but a pin of that version does.
 - **Cause.** Only `SnapshotReader` calls `AlterationCheck`; `TableExporter.exportVersion` and the export's snapshot history do not. The check also accepts the oldest retained version, because the previous name mapping has expired, and `adopt` must list that version's files.
-- **Still open.** No fix was attempted before release 0.2.1. The export must refuse the version and omit it from its history, and the check needs the previous mapping after its expiry. The version that `migrate` prints, and the one before the catch-up, are correct.
-- **Tests**, both expected to fail: `IcebergForeignFileTest.readsNoDroppedValueAtTheAlterationVersionOfACatchUp` and `CatchUpFeedTest.readsNoDroppedValueIfTheAlterationIsTheOldestRetainedVersion`.
+- **Fixed for the catalog.** A load of `TABLE:vN` now runs the check, the export omits that version from its snapshots, and a stale load stops before it.
+- **Still open** for the oldest retained version, for which the check needs the previous mapping after its expiry. The version that `migrate` prints, and the one before the catch-up, are correct.
+- **Tests.** `IcebergForeignFileTest.readsNoDroppedValueAtTheAlterationVersionOfACatchUp`, and the expected failure `CatchUpFeedTest.readsNoDroppedValueIfTheAlterationIsTheOldestRetainedVersion`.
