@@ -23,6 +23,7 @@ Each file gives a problem, the options with their figures, and the choice. A fil
 | [Conditions: listing what is safe](standard-dialect.md) | |
 | [Converting deletion vectors for Iceberg readers](vector-conversion.md) | |
 | [Creating or replacing a table with its rows](atomic-create.md) | |
+| [Declarations in place of the connectors' guesses](connector-declarations.md) | |
 | [Decisions in the commit protocol](commit-protocol.md) | |
 | [Delete markers and `purge`](purged-markers.md) | |
 | [Deletion vectors and row ids in the log](deletion-vectors.md) | |

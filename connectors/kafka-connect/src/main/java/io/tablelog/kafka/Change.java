@@ -18,16 +18,6 @@ sealed interface Change {
   }
 
   /**
-   * Tells apart the two rows that a deferrable key can have during a transaction.
-   *
-   * @param row the real scalar values of the row that the event changes
-   * @param followsArrival whether a row has taken the key in this transaction and batch; otherwise
-   *     the transaction began before the batch
-   * @param movesRow whether the event gives the row another key
-   */
-  record OldImage(Row row, boolean followsArrival, boolean movesRow) {}
-
-  /**
    * Sets the columns that {@code row} names.
    *
    * @param placeholderColumns omitted from {@code row}, and unknown unless the table has the row
@@ -35,8 +25,6 @@ sealed interface Change {
    * @param isUpdate whether the source had the row before, even if the table lacks it
    * @param keyChange whether the row may have had another key, which the record lacks
    * @param oldKeyDelete the delete of the row's former key
-   * @param takesKey whether the row is created with its key, or moved to it
-   * @param oldImage present if the row keeps its key, which another row may already have taken
    */
   record Upsert(
       Row row,
@@ -44,9 +32,7 @@ sealed interface Change {
       BitSet ambiguousNullColumns,
       boolean isUpdate,
       KeyChange keyChange,
-      @Nullable Delete oldKeyDelete,
-      boolean takesKey,
-      @Nullable OldImage oldImage)
+      @Nullable Delete oldKeyDelete)
       implements Change {
     @Override
     public boolean keepsStoredValues() {
@@ -64,13 +50,10 @@ sealed interface Change {
    * @param expectedRow present if Debezium may have substituted a value of the key; the stored row
    *     must then exist, and have these values
    * @param mayBeSerialized whether the row must exist because the key may be unparsed text instead
-   * @param oldImage present if another row may already have taken the key
    */
-  record Delete(
-      Row key, @Nullable Row expectedRow, boolean mayBeSerialized, @Nullable OldImage oldImage)
-      implements Change {
+  record Delete(Row key, @Nullable Row expectedRow, boolean mayBeSerialized) implements Change {
     Delete(Row key, @Nullable Row expectedRow) {
-      this(key, expectedRow, /* mayBeSerialized= */ false, /* oldImage= */ null);
+      this(key, expectedRow, /* mayBeSerialized= */ false);
     }
   }
 

@@ -13,12 +13,10 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.Struct;
@@ -34,12 +32,6 @@ final class ChangeDecoder {
   static final String FULL_IDENTITY_REMEDY =
       "give the source table REPLICA IDENTITY FULL, and set %s=full"
           .formatted(SinkSettings.REPLICA_IDENTITY);
-
-  /** Debezium reports an update of the source's key as a delete, and a create with this header. */
-  private static final String OLD_KEY_HEADER = "__debezium.oldkey";
-
-  /** The header of that delete. */
-  private static final String NEW_KEY_HEADER = "__debezium.newkey";
 
   private final SinkSettings settings;
   private final TableDefinition definition;
@@ -60,13 +52,6 @@ final class ChangeDecoder {
   /** The offset that directly follows a record which an earlier task has read, or -1. */
   private final long resumedOffset;
 
-  private final SourcePosition storedPosition;
-
-  /** The keys that a row has taken in the current transaction, or in any of flattened events. */
-  private final Set<List<@Nullable Value>> arrivedKeys = new HashSet<>();
-
-  private @Nullable Object transactionId;
-
   ChangeDecoder(SinkSettings settings, TableDefinition definition, PartitionBuffer buffer) {
     this.settings = settings;
     this.definition = definition;
@@ -85,7 +70,6 @@ final class ChangeDecoder {
                 .toList());
     SinkRecord previous = buffer.findPreviousRecord();
     OffsetRange stored = buffer.getStoredRange();
-    this.storedPosition = stored.sourcePosition();
     this.resumedOffset = previous == null && !stored.isEmpty() ? stored.endOffset() : -1;
     if (previous != null && previous.value() != null) {
       recordEvent(previous);
@@ -95,10 +79,15 @@ final class ChangeDecoder {
   /** Returns nothing for a record that has no effect. */
   Optional<Change> decodeChange(SinkRecord record) {
     boolean isEvent = settings.getMode() == SinkSettings.Mode.DEBEZIUM;
-    if (record.value() == null) {
-      return isEvent ? decodeEventTombstone(record) : Optional.of(decodeTombstone(record));
+    if (record.value() == null && isEvent) {
+      return decodeEventTombstone(record);
     }
-    return Optional.of(isEvent ? decodeEvent(record) : decodeUpsert(record));
+    Change change =
+        record.value() == null
+            ? decodeTombstone(record)
+            : isEvent ? decodeEvent(record) : decodeUpsert(record);
+    DebeziumRow.checkRecord(settings, record, columns);
+    return Optional.of(change);
   }
 
   /** Returns the key columns that an event's record key has, or null if it lacks none. */
@@ -138,42 +127,26 @@ final class ChangeDecoder {
   private Change decodeTombstone(SinkRecord record) {
     Row key = convertRecordKey(record);
     boolean mayBeSerialized = RecordKeys.mayBeSerialized(record.key());
-    boolean mayBeDisplaced =
-        settings.mayDeferKey()
-            && hasNewKey(record)
-            && arrivedKeys.contains(key.encodeValues(columns, keyIndexes));
-    return new Change.Delete(
-        key,
-        mayBeSerialized ? key : null,
-        mayBeSerialized,
-        mayBeDisplaced
-            ? new Change.OldImage(key, /* followsArrival= */ true, /* movesRow= */ true)
-            : null);
+    return new Change.Delete(key, mayBeSerialized ? key : null, mayBeSerialized);
   }
 
   private Change decodeUpsert(SinkRecord record) {
     Object row = AbsentFields.omitAbsentFields(settings, record);
     BitSet nulls =
-        isFlattenedEvent(record) && !settings.declaresFullIdentity()
+        DebeziumRow.isFlattened(settings, record) && !settings.declaresFullIdentity()
             ? findAmbiguousNulls(null, row)
             : new BitSet();
     checkArgument(
-        nulls.isEmpty() || !hasOldKey(record),
+        nulls.isEmpty() || !DebeziumRow.hasOldKey(record),
         "A row with a new key has a null that may stand for a large value; %s",
         FULL_IDENTITY_REMEDY);
-    Row converted = convertImage(record, row);
-    if (hasOldKey(record)) {
-      arrivedKeys.add(converted.encodeValues(columns, keyIndexes));
-    }
     return new Change.Upsert(
-        converted,
+        convertImage(record, row),
         findPlaceholders(row),
         nulls,
-        false,
+        /* isUpdate= */ false,
         Change.KeyChange.NONE,
-        null,
-        hasOldKey(record),
-        null);
+        /* oldKeyDelete= */ null);
   }
 
   private Change decodeEvent(SinkRecord record) {
@@ -186,17 +159,12 @@ final class ChangeDecoder {
     boolean isComplete =
         !isPostgres
             || PostgresImages.provesFullIdentity(before)
-            || (settings.declaresFullIdentity() && (before != null || hasOldKey(record)));
-    Object eventTransactionId = ConnectValues.findMember(event.get("source"), "txId");
-    if (eventTransactionId == null || !eventTransactionId.equals(transactionId)) {
-      arrivedKeys.clear();
-      transactionId = eventTransactionId;
-    }
+            || (settings.declaresFullIdentity()
+                && (before != null || DebeziumRow.hasOldKey(record)));
     String operation = String.valueOf(event.get("op"));
     if (operation.equals("d")) {
       checkPartitioning(record, before);
-      return addOldImage(
-          decodeDelete(record, before, isComplete), record, isComplete, hasNewKey(record));
+      return decodeDelete(record, before, isComplete);
     }
     checkArgument(
         List.of("c", "r", "u").contains(operation),
@@ -205,26 +173,18 @@ final class ChangeDecoder {
     boolean isUpdate = operation.equals("u");
     Object after = event.get("after");
     checkPartitioning(record, after);
-    if (("mysql".equals(connector) || "mariadb".equals(connector))
-        && !settings.declaresUnsignedMode()) {
-      UnsignedIntegers.checkEvent(record, after, columns);
-    }
     Row row = convertImage(record, after);
     Change.Delete oldKeyDelete = before == null ? null : decodeDelete(record, before, isComplete);
-    Change.OldImage oldImage = null;
     if (oldKeyDelete != null
         && oldKeyDelete
             .key()
             .encodeValues(columns, keyIndexes)
             .equals(row.encodeValues(columns, keyIndexes))) {
-      oldImage = addOldImage(oldKeyDelete, record, isComplete, /* movesRow= */ false).oldImage();
       oldKeyDelete = null;
-    } else if (oldKeyDelete != null) {
-      oldKeyDelete = addOldImage(oldKeyDelete, record, isComplete, /* movesRow= */ true);
     }
     BitSet placeholders = findPlaceholders(after);
     BitSet nulls =
-        !isComplete && (isUpdate || hasOldKey(record))
+        !isComplete && (isUpdate || DebeziumRow.hasOldKey(record))
             ? findAmbiguousNulls(before, after)
             : new BitSet();
     checkArgument(
@@ -240,40 +200,7 @@ final class ChangeDecoder {
         keyChange = Change.KeyChange.UNDECLARED_IDENTITY;
       }
     }
-    boolean takesKey = operation.equals("c") || oldKeyDelete != null;
-    if (takesKey) {
-      arrivedKeys.add(row.encodeValues(columns, keyIndexes));
-    }
-    return new Change.Upsert(
-        row, placeholders, nulls, isUpdate, keyChange, oldKeyDelete, takesKey, oldImage);
-  }
-
-  /** Adds the event's old image if an earlier event of its transaction may have taken the key. */
-  private Change.Delete addOldImage(
-      Change.Delete delete, SinkRecord record, boolean isComplete, boolean movesRow) {
-    Object before = Objects.requireNonNull(ConnectValues.findMember(record.value(), "before"));
-    boolean followsArrival = arrivedKeys.contains(delete.key().encodeValues(columns, keyIndexes));
-    // The source's key makes the table's unique only if it is a part of that.
-    boolean isUnique =
-        !settings.mayDeferKey() && RecordKeys.isPartOfKey(record.key(), before, keyColumns);
-    // Without a schema, any value of an incomplete image may be its column's default.
-    if (isUnique
-        || delete.expectedRow() != null
-        || !(isComplete || before instanceof Struct)
-        || !(followsArrival || (movesRow && continuesStoredTransaction(record)))) {
-      return delete;
-    }
-    return new Change.Delete(
-        delete.key(),
-        null,
-        /* mayBeSerialized= */ false,
-        new Change.OldImage(convertRealValues(before), followsArrival, movesRow));
-  }
-
-  private boolean continuesStoredTransaction(SinkRecord record) {
-    SourcePosition position = SourcePosition.readPosition(record);
-    return !position.equals(SourcePosition.NONE)
-        && position.commitTimeMs() == storedPosition.commitTimeMs();
+    return new Change.Upsert(row, placeholders, nulls, isUpdate, keyChange, oldKeyDelete);
   }
 
   private static List<String> listRealNames(Object image) {
@@ -438,23 +365,8 @@ final class ChangeDecoder {
     return indexes;
   }
 
-  /** Debezium names the schemas of a table's key and row NAME.Key and NAME.Value. */
-  private boolean isFlattenedEvent(SinkRecord record) {
-    Schema schema = record.valueSchema();
-    return settings.getTransforms().flattensEvents()
-        || (schema != null && schema.name() != null && schema.name().endsWith(".Value"));
-  }
-
   private boolean isKeyColumn(String name) {
     return Field.findByName(keyColumns, name).isPresent();
-  }
-
-  private static boolean hasNewKey(SinkRecord record) {
-    return record.headers().lastWithName(NEW_KEY_HEADER) != null;
-  }
-
-  private static boolean hasOldKey(SinkRecord record) {
-    return record.headers().lastWithName(OLD_KEY_HEADER) != null;
   }
 
   private static @Nullable Object normalizeKey(@Nullable Object key) {

@@ -2,8 +2,6 @@ package io.tablelog.kafka;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.Field;
@@ -70,9 +68,6 @@ final class ChangeResolver {
 
   private final Map<List<@Nullable Value>, DeferredUpserts> deferred = new LinkedHashMap<>();
 
-  /** The tracked keys that a row has taken from others, once for each that has not left yet. */
-  private final Multiset<List<@Nullable Value>> displacedKeys = HashMultiset.create();
-
   private ChangeResolver(TableDefinition definition, InvalidRecords invalidRecords) {
     this.invalidRecords = invalidRecords;
     this.columns = definition.getSchema().getFields();
@@ -130,18 +125,11 @@ final class ChangeResolver {
           keys.add(upsert.row());
           selected.or(upsert.ambiguousNullColumns());
         }
-        if (upsert.oldImage() != null) {
-          keys.add(upsert.row());
-          selected.or(upsert.oldImage().row().namedColumns());
-        }
         change = upsert.oldKeyDelete();
       }
       if (change instanceof Change.Delete delete && delete.expectedRow() != null) {
         keys.add(delete.key());
         selected.or(delete.expectedRow().namedColumns());
-      } else if (change instanceof Change.Delete delete && delete.oldImage() != null) {
-        keys.add(delete.key());
-        selected.or(delete.oldImage().row().namedColumns());
       } else if (change instanceof Change.PartialDelete partial) {
         partialKeys
             .computeIfAbsent(partial.partialKey().namedColumns(), unused -> new ArrayList<>())
@@ -189,20 +177,17 @@ final class ChangeResolver {
     }
     if (record.change() instanceof Change.Upsert upsert) {
       Change.Delete oldKeyDelete = upsert.oldKeyDelete();
-      boolean deletesOldKey = oldKeyDelete != null && shouldApplyDelete(oldKeyDelete);
-      if (isDisplaced(upsert.row(), upsert.oldImage())) {
-        // The event that later moves that row away has all of its values.
-        return;
+      if (oldKeyDelete != null) {
+        checkDelete(oldKeyDelete);
       }
       applyUpsert(record, upsert);
       partialKeyIndex.addRow(upsert.row());
-      if (oldKeyDelete != null && deletesOldKey) {
+      if (oldKeyDelete != null) {
         applyDelete(oldKeyDelete.key());
       }
     } else if (record.change() instanceof Change.Delete delete) {
-      if (shouldApplyDelete(delete)) {
-        applyDelete(delete.key());
-      }
+      checkDelete(delete);
+      applyDelete(delete.key());
     } else if (record.change() instanceof Change.PartialDelete partial) {
       Row key = partial.partialKey();
       checkArgument(
@@ -231,11 +216,6 @@ final class ChangeResolver {
       upsert.row().addUpsert(changes);
       return;
     }
-    if (upsert.takesKey() && stored != null) {
-      displacedKeys.add(key);
-    } else if (upsert.takesKey()) {
-      displacedKeys.setCount(key, 0);
-    }
     checkArgument(
         stored != null || upsert.keyChange() != Change.KeyChange.OUTSIDE_RECORD_KEY,
         "An update has no old image, and the table lacks its key, which has columns outside the record's key; %s",
@@ -257,8 +237,7 @@ final class ChangeResolver {
       }
       row.addUpsert(changes);
       deferred.remove(key);
-      // The values of a displaced row must not be compared with the old image of the new one.
-      rows.put(key, stored == null || upsert.takesKey() ? row : stored.mergeRow(columns, row));
+      rows.put(key, stored == null ? row : stored.mergeRow(columns, row));
     } else {
       List<DecodedRecord> records = earlier == null ? new ArrayList<>() : earlier.records();
       records.add(record);
@@ -328,37 +307,6 @@ final class ChangeResolver {
         .filter(index -> stored.values()[index] == null)
         .forEach(compared::clear);
     return stored.encodeValues(columns, compared).equals(image.encodeValues(columns, compared));
-  }
-
-  private boolean shouldApplyDelete(Change.Delete delete) {
-    checkDelete(delete);
-    if (isDisplaced(delete.key(), delete.oldImage())) {
-      displacedKeys.remove(encodeKey(delete.key()));
-      return false;
-    }
-    return true;
-  }
-
-  /**
-   * Returns whether another row has taken the key from that of {@code image}, or throws if unknown.
-   */
-  private boolean isDisplaced(Row keyRow, Change.@Nullable OldImage image) {
-    if (image == null) {
-      return false;
-    }
-    List<@Nullable Value> key = encodeKey(keyRow);
-    Row stored = rows.get(key);
-    if (stored == null
-        || deferred.containsKey(key)
-        || (image.followsArrival() && !displacedKeys.contains(key))) {
-      return false;
-    }
-    boolean differs = !matchesImage(stored, image.row());
-    checkArgument(
-        image.followsArrival() ? differs || !image.movesRow() : !differs,
-        "An update moves a row away from its key, and the table may have another row there, as after a statement that shifts a deferrable key. If the source's key is not deferrable, set %s=false. If the source has a row with that key, skip this record with errors.tolerance=all; otherwise delete the table's row and restart the task",
-        SinkSettings.SOURCE_DEFERRABLE_KEY);
-    return differs;
   }
 
   private void applyDelete(Row keyRow) {

@@ -63,6 +63,7 @@ final class RecordDecoder {
           row[index] != null || column.nullable(), "Column '%s' cannot be null", column.name());
     }
     partitionValues.checkRow(row);
+    DebeziumRow.checkRecord(settings, record, columns);
     return row;
   }
 

@@ -39,7 +39,9 @@ final class SinkSettings extends AbstractConfig {
   private static final String WORKER_ISOLATION_LEVEL = "tablelog.worker-isolation-level";
   static final String SOURCE_REPLACES_NULLS = "tablelog.source.replace.null.with.default";
   static final String PARTITIONED_BY_TABLE_KEY = "tablelog.source.partitioned-by-table-key";
-  static final String SOURCE_DEFERRABLE_KEY = "tablelog.source.deferrable-key";
+  static final String SOURCE_GENERATED_COLUMNS = "tablelog.source.generated-columns";
+  static final String SOURCE_DECIMAL_MODE = "tablelog.source.decimal.handling.mode";
+  private static final String SOURCE_DEFERRABLE_KEY = "tablelog.source.deferrable-key";
   static final String SOURCE_UNSIGNED_MODE = "tablelog.source.bigint.unsigned.handling.mode";
   private static final String SOURCE_SKIPPED_OPERATIONS = "tablelog.source.skipped.operations";
   private static final String WAREHOUSE = "tablelog.warehouse";
@@ -126,11 +128,24 @@ final class SinkSettings extends AbstractConfig {
               Importance.MEDIUM,
               "The bigint.unsigned.handling.mode of Debezium's connector for MySQL or MariaDB.")
           .define(
-              SOURCE_DEFERRABLE_KEY,
+              SOURCE_DECIMAL_MODE,
+              ConfigDef.Type.STRING,
+              "unknown",
+              ConfigDef.ValidString.in("unknown", "string", "double", "precise"),
+              Importance.MEDIUM,
+              "The decimal.handling.mode of Debezium's connector for PostgreSQL.")
+          .define(
+              SOURCE_GENERATED_COLUMNS,
               ConfigDef.Type.BOOLEAN,
               true,
-              Importance.LOW,
-              "Whether two rows of the source may share a key during a transaction.")
+              Importance.MEDIUM,
+              "Whether PostgreSQL may generate a column of the table. If so, each event must have all columns.")
+          .define(
+              SOURCE_DEFERRABLE_KEY,
+              ConfigDef.Type.BOOLEAN,
+              null,
+              Importance.HIGH,
+              "Whether two rows of the source may share the table's key during a transaction. Must be false to apply Debezium's events by key.")
           .define(
               PARTITIONED_BY_TABLE_KEY,
               ConfigDef.Type.BOOLEAN,
@@ -181,6 +196,18 @@ final class SinkSettings extends AbstractConfig {
           "Give Debezium's connector value.converter and value.converter.replace.null.with.default=false, and declare that with %s=false. By default its converter sends a column's default for a null"
               .formatted(SOURCE_REPLACES_NULLS));
     }
+    if (readsEvents() && getMode() != Mode.APPEND) {
+      checkKeyIsNotDeferrable();
+    }
+  }
+
+  /** A keyed table cannot hold two rows of one key, and the events do not tell them apart. */
+  void checkKeyIsNotDeferrable() {
+    if (!Boolean.FALSE.equals(getBoolean(SOURCE_DEFERRABLE_KEY))) {
+      throw new ConfigException(
+          "Debezium's events can be applied by key only if no two rows of the source ever share the table's key, even during a transaction. If its constraint is not DEFERRABLE, declare that with %s=false. Otherwise set %s=append, and MERGE the stored events into the table"
+              .formatted(SOURCE_DEFERRABLE_KEY, MODE));
+    }
   }
 
   IsolationLevel getIsolationLevel() {
@@ -198,8 +225,12 @@ final class SinkSettings extends AbstractConfig {
         "consumer.override.group.id", "connect-" + properties.get("name"));
   }
 
-  boolean mayDeferKey() {
-    return getBoolean(SOURCE_DEFERRABLE_KEY);
+  boolean declaresNoGeneratedColumns() {
+    return !getBoolean(SOURCE_GENERATED_COLUMNS);
+  }
+
+  boolean declaresDecimalMode() {
+    return !getString(SOURCE_DECIMAL_MODE).equals("unknown");
   }
 
   boolean declaresUnsignedMode() {

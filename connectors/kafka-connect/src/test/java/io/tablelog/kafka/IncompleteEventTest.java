@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.sequencer.ChangeBatch;
 import io.tablelog.sequencer.KeyedTable;
-import io.tablelog.testing.KnownBugs;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.HashMap;
@@ -163,6 +162,7 @@ class IncompleteEventTest extends SinkFixture {
   @CsvSource({"30000, 1", "10, 0"})
   void refusesANullOnlyForANumericThatMayBeStoredOutOfLine(int digitCount, int errorCount) {
     createTable("debezium", "id bigint, amount string");
+    properties.put("tablelog.source.decimal.handling.mode", "precise");
     Schema numeric =
         SchemaBuilder.struct()
             .name(ColumnTypes.DEBEZIUM_DECIMAL)
@@ -448,28 +448,6 @@ class IncompleteEventTest extends SinkFixture {
 
     assertThat(drainWithErrors()).singleElement().asString().contains("offset 0 of");
     assertThat(lookUpRows(1)).containsExactly(Map.of("id", 1L, "name", "ann", "scores", SCORES));
-  }
-
-  /** PostgreSQL's log omits a generated column, here total = 10 * quantity. */
-  @Test
-  void keepsNoOutdatedValueOfAGeneratedColumn() throws Exception {
-    createTable("debezium", "id bigint, quantity int, total int");
-    produceValue(Map.of("op", "r", "after", Map.of("id", 1, "quantity", 1, "total", 10)));
-    produceValue(
-        Map.of(
-            "op",
-            "u",
-            "before",
-            Map.of("id", 1, "quantity", 1),
-            "after",
-            Map.of("id", 1, "quantity", 2)));
-    drainWithErrors();
-
-    KnownBugs.expectFailure(
-        "conn4-kafka-generated-column-keeps-stale-value",
-        "not to contain",
-        () ->
-            assertThat(lookUpRows(1)).doesNotContain(Map.of("id", 1L, "quantity", 2, "total", 10)));
   }
 
   @Test

@@ -1,20 +1,19 @@
 package io.tablelog.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.sequencer.ChangeBatch;
 import io.tablelog.sequencer.KeyedTable;
-import io.tablelog.testing.KnownBugs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -24,13 +23,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** With a deferrable key, a row can take a key before that key's own row has moved away. */
+/** Updates of a key, which must not be deferrable, with repeated and replayed events. */
 @Tag("slow")
 class KeyUpdateTest extends SinkFixture {
   private static final int MOVE_TRANSACTION_ID = 2;
   private static final int SEED_COUNT = 50;
-  private static final String DEFERRABLE_KEY = "tablelog.source.deferrable-key";
-  private static final String LOST_ROW_BUG = "kafka-deferrable-key-loses-row";
 
   private long nextLsn = 1;
   private String sourceName = "shop";
@@ -41,18 +38,56 @@ class KeyUpdateTest extends SinkFixture {
     properties.put("tablelog.replica-identity", "full");
   }
 
+  @ParameterizedTest
+  @CsvSource({"debezium,", "debezium, true", "upsert,", "upsert, true"})
+  void refusesToStartUnlessTheKeyIsDeclaredNotDeferrable(String mode, String declaration) {
+    setMode(mode);
+    if (mode.equals("upsert")) {
+      properties.put("transforms.flatten.type", "io.debezium.transforms.ExtractNewRecordState");
+    }
+    properties.compute(SOURCE_DEFERRABLE_KEY, (name, value) -> declaration);
+
+    assertThatThrownBy(this::startWorker)
+        .hasMessageContainingAll(SOURCE_DEFERRABLE_KEY + "=false", "tablelog.mode=append");
+  }
+
   @Test
-  void keepsTheRowsOfAStatementThatShiftsAndOneThatSwapsKeys() {
+  void refusesAKeyUpdateThatTheSourceHasFlattenedUntilTheKeyIsDeclared() {
+    setMode("upsert");
+    properties.remove(SOURCE_DEFERRABLE_KEY);
+    properties.put("errors.tolerance", "all");
+    produceValue(Map.of("id", 1, "name", "a"));
+    startWorker().drainRecords();
+    moveFlattenedRow(1, 2, "a");
+
+    assertThatThrownBy(startWorker()::drainRecords)
+        .hasMessageContaining(SOURCE_DEFERRABLE_KEY + "=false");
+    assertThat(listNames()).containsExactly("a", "", "");
+    properties.put(SOURCE_DEFERRABLE_KEY, "false");
+    startWorker().drainRecords();
+
+    assertThat(listNames()).containsExactly("", "a", "");
+  }
+
+  @Test
+  void appendsTheEventsOfADeferrableKey() {
+    setMode("append");
+    properties.put(SOURCE_DEFERRABLE_KEY, "true");
+    properties.put("transforms.flatten.type", "io.debezium.transforms.ExtractNewRecordState");
+    produceValue(Map.of("id", 1, "name", "a"));
+
+    assertThat(drainWithErrors()).isEmpty();
+    assertThat(listNames()).containsExactly("a", "", "");
+  }
+
+  @Test
+  void shiftsRowsToUnusedKeys() {
     insertRows("a", "b");
-    moveRow(1, 2, "a", MOVE_TRANSACTION_ID);
     moveRow(2, 3, "b", MOVE_TRANSACTION_ID);
+    moveRow(1, 2, "a", MOVE_TRANSACTION_ID);
+
     assertThat(drainWithErrors()).isEmpty();
     assertThat(listNames()).containsExactly("", "a", "b");
-
-    moveRow(2, 3, "a", MOVE_TRANSACTION_ID + 1);
-    moveRow(3, 2, "b", MOVE_TRANSACTION_ID + 1);
-    assertThat(drainWithErrors()).isEmpty();
-    assertThat(listNames()).containsExactly("", "b", "a");
   }
 
   @Test
@@ -65,112 +100,13 @@ class KeyUpdateTest extends SinkFixture {
     assertThat(listNames()).containsExactly("", "", "a");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void refusesTheDeleteIfTheRowsAreEqualOrACommitIntervenes(boolean commitsBetween) {
-    String secondName = commitsBetween ? "b" : "a";
-    insertRows("a", secondName);
-    moveRow(1, 2, "a", MOVE_TRANSACTION_ID);
-    if (commitsBetween) {
-      startWorker().drainRecords();
-    }
-    moveRow(2, 3, secondName, MOVE_TRANSACTION_ID);
-
-    assertThat(drainWithErrors()).singleElement().asString().contains(DEFERRABLE_KEY + "=false");
-    assertThat(listNames()).containsExactly("", "a", secondName);
-  }
-
-  @Test
-  void keepsEqualRowsThatShiftAcrossACommit() throws Exception {
-    insertRows("a", "a");
-    moveRow(1, 2, "a", MOVE_TRANSACTION_ID);
-    startWorker().drainRecords();
-    moveRow(2, 3, "a", MOVE_TRANSACTION_ID);
-
-    expectLostRow(2);
-  }
-
-  @Test
-  void keepsARowWhoseDisplacedOneIsUpdatedAndDeletedInLaterCommits() throws Exception {
-    insertRows("a");
-    produceEvent("c", 1, "new", MOVE_TRANSACTION_ID);
-    startWorker().drainRecords();
-    updateRow(1, "a", 1, "b");
-    startWorker().drainRecords();
-    produceEvent("d", 1, "b", MOVE_TRANSACTION_ID);
-
-    expectLostRow(1);
-  }
-
-  @Test
-  void distinguishesRowsByAValueThatCouldBeAFallback() throws Exception {
-    insertRows("0");
-    produceEvent("c", 1, "new", MOVE_TRANSACTION_ID);
-    produceEvent("d", 1, "0", MOVE_TRANSACTION_ID);
-
-    expectLostRow(1);
-  }
-
-  @Test
-  void distinguishesRowsByANull() throws Exception {
-    insertRows("a");
-    Map<String, Object> row = new HashMap<>(Map.of("id", 1));
-    row.put("name", null);
-    produceValue(Map.of("op", "c", "after", row, "source", createSource(MOVE_TRANSACTION_ID)));
-    produceEvent("d", 1, "a", MOVE_TRANSACTION_ID);
-
-    expectLostRow(1);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, false", "2, false", "1, true"})
-  void keepsTheLastOfThreeRowsOfAKey(int deliveryCount, boolean sharesLsn) {
-    insertRows("a");
-    long firstLsn = nextLsn;
-    for (int delivery = 0; delivery < deliveryCount; delivery++) {
-      nextLsn = firstLsn;
-      produceEvent("c", 1, "b", MOVE_TRANSACTION_ID);
-      // The rows of one COPY share an LSN.
-      nextLsn -= sharesLsn ? 1 : 0;
-      produceEvent("c", 1, "c", MOVE_TRANSACTION_ID);
-      produceEvent("d", 1, "a", MOVE_TRANSACTION_ID);
-      produceEvent("d", 1, "b", MOVE_TRANSACTION_ID);
-
-      assertThat(drainWithErrors()).isEmpty();
-      assertThat(listNames()).containsExactly("c", "", "");
-    }
-  }
-
-  @Test
-  void refusesToMoveCopiedRowsAwayFromSharedKeys() {
-    insertRows("a", "b");
-    produceEvent("c", 1, "new", MOVE_TRANSACTION_ID);
-    nextLsn--;
-    produceEvent("c", 2, "new", MOVE_TRANSACTION_ID);
-    moveRow(2, 3, "new", MOVE_TRANSACTION_ID);
-
-    assertThat(drainWithErrors()).singleElement().asString().contains(DEFERRABLE_KEY + "=false");
-  }
-
-  @Test
-  void keepsTheNewRowIfDebeziumResumesAtTheDeleteOfTheDisplacedOne() throws Exception {
-    insertRows("a");
-    produceEvent("c", 1, "new", MOVE_TRANSACTION_ID);
-    produceEvent("d", 1, "a", MOVE_TRANSACTION_ID);
-    startWorker().drainRecords();
-    assertThat(listNames()).containsExactly("new", "", "");
-    nextLsn--;
-    produceEvent("d", 1, "a", MOVE_TRANSACTION_ID);
-
-    expectLostRow(1);
-  }
-
   /** The added column is null in the old image, or has the value of a volatile default. */
   @ParameterizedTest
   @NullSource
   @ValueSource(ints = 5)
   void appliesARepeatedUpdateOfAColumnThatItsTransactionAdded(Integer initialRank) {
     table.alterTable(new SchemaChange.AddColumn(List.of("rank"), PrimitiveType.INT));
+    properties.put("tablelog.source.generated-columns", "false");
     Map<String, Object> before = new HashMap<>(Map.of("id", 1, "name", "a"));
     before.put("rank", initialRank);
     Map<String, Object> after = Map.of("id", 1, "name", "b", "rank", 6);
@@ -197,15 +133,6 @@ class KeyUpdateTest extends SinkFixture {
 
     assertThat(drainWithErrors()).isEmpty();
     assertThat(listNames()).containsExactly("", "first", "");
-  }
-
-  @Test
-  void restoresTheDisplacedRowIfTheNewOneIsDeletedFirst() throws Exception {
-    insertRows("a");
-    produceEvent("c", 1, "new", MOVE_TRANSACTION_ID);
-    produceEvent("d", 1, "new", MOVE_TRANSACTION_ID);
-
-    expectLostRow(1);
   }
 
   /** With an ordinary key, as after a reset of the offsets, no displaced row may return. */
@@ -253,48 +180,17 @@ class KeyUpdateTest extends SinkFixture {
   @ParameterizedTest
   @EnumSource
   void matchesASourceWhoseKeyIsDeclaredNotDeferrable(Delivery delivery) {
-    properties.put(DEFERRABLE_KEY, "false");
     List<String> errors = collectErrors();
 
-    assertThat(listWrongSeeds(/* isDeferrable= */ false, delivery, errors)).isEmpty();
+    assertThat(listWrongSeeds(delivery, errors)).isEmpty();
     assertThat(errors).isEmpty();
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void matchesASourceWithAnOrdinaryKeyOrNamesTheDeclaration(Delivery delivery) {
-    List<String> errors = collectErrors();
-
-    assertThat(listWrongSeeds(/* isDeferrable= */ false, delivery, errors)).isEmpty();
-    assertThat(errors)
-        .allMatch(error -> delivery != Delivery.ONCE && error.contains(DEFERRABLE_KEY + "=false"));
-  }
-
-  @Test
-  void acceptsTheReplayOfAnOrdinaryKeyWithoutTheDeclaration() throws Exception {
-    List<String> errors = collectErrors();
-
-    listWrongSeeds(/* isDeferrable= */ false, Delivery.REPLAYED, errors);
-
-    KnownBugs.expectFailure(
-        "kafka-ordinary-key-looks-shared", "deferrable key", () -> assertThat(errors).isEmpty());
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void matchesASourceWithADeferrableKeyOrRefuses(Delivery delivery) throws Exception {
-    List<Integer> wrongSeeds = listWrongSeeds(/* isDeferrable= */ true, delivery, collectErrors());
-
-    KnownBugs.expectFailure(
-        LOST_ROW_BUG, "Expecting empty but was", () -> assertThat(wrongSeeds).isEmpty());
   }
 
   /**
    * Runs two random transactions on three new keys for each seed. Returns the seeds after which the
    * table differs from the source, although {@code errors} has not grown.
    */
-  private List<Integer> listWrongSeeds(
-      boolean isDeferrable, Delivery delivery, List<String> errors) {
+  private List<Integer> listWrongSeeds(Delivery delivery, List<String> errors) {
     List<Integer> wrongSeeds = new ArrayList<>();
     log.put(PARTITION, new ArrayList<>());
     SimulatedWorker worker = startWorker();
@@ -303,8 +199,8 @@ class KeyUpdateTest extends SinkFixture {
       int firstId = 3 * seed + 1;
       Map<String, Integer> idsByName = new LinkedHashMap<>();
       List<Runnable> events = new ArrayList<>();
-      addRandomTransaction(random, isDeferrable, firstId, idsByName, 2L * seed + 1, events);
-      addRandomTransaction(random, isDeferrable, firstId, idsByName, 2L * seed + 2, events);
+      addRandomTransaction(random, firstId, idsByName, 2L * seed + 1, events);
+      addRandomTransaction(random, firstId, idsByName, 2L * seed + 2, events);
       int errorCount = errors.size();
       int sentCount = delivery == Delivery.ONCE ? 0 : 1 + random.nextInt(events.size());
       int resumedIndex = delivery == Delivery.REPEATED ? random.nextInt(sentCount) : 0;
@@ -329,18 +225,15 @@ class KeyUpdateTest extends SinkFixture {
 
   private void addRandomTransaction(
       Random random,
-      boolean isDeferrable,
       int firstId,
       Map<String, Integer> idsByName,
       long transactionId,
       List<Runnable> events) {
-    for (int step = 0;
-        step < 8 || Set.copyOf(idsByName.values()).size() < idsByName.size();
-        step++) {
+    for (int step = 0; step < 8; step++) {
       String newName = "row-" + transactionId + "-" + step;
       int newId = firstId + random.nextInt(3);
-      boolean mayTakeKey = isDeferrable || !idsByName.containsValue(newId);
-      int operation = step >= 8 ? 1 : idsByName.isEmpty() ? 0 : random.nextInt(4);
+      boolean mayTakeKey = !idsByName.containsValue(newId);
+      int operation = idsByName.isEmpty() ? 0 : random.nextInt(4);
       if (operation == 0 && mayTakeKey) {
         idsByName.put(newName, newId);
         events.add(() -> produceEvent("c", newId, newName, transactionId));
@@ -361,18 +254,6 @@ class KeyUpdateTest extends SinkFixture {
   }
 
   @Test
-  void shiftsKeysTwiceInATransaction() {
-    insertRows("a", "b");
-    for (int id = 1; id <= 2; id++) {
-      moveRow(id, id + 1, "a", MOVE_TRANSACTION_ID);
-      moveRow(id + 1, id + 2, "b", MOVE_TRANSACTION_ID);
-    }
-
-    assertThat(drainWithErrors()).isEmpty();
-    assertThat(listNames()).containsExactly("", "", "a");
-  }
-
-  @Test
   void movesARowWhoseOldImageDiffersFromTheStoredOne() {
     insertRows("a");
     moveRow(1, 2, "a padded by ALTER TABLE", MOVE_TRANSACTION_ID);
@@ -384,33 +265,11 @@ class KeyUpdateTest extends SinkFixture {
   @Test
   void shiftsAKeyThatIsNotTheSourcesPrimaryKey() {
     insertRows("a", "b");
-    updateRow(1, "a", 2, "a");
     updateRow(2, "b", 3, "b");
+    updateRow(1, "a", 2, "a");
 
     assertThat(drainWithErrors()).isEmpty();
     assertThat(listNames()).containsExactly("", "a", "b");
-  }
-
-  @Test
-  void shiftsAnotherKeyOfTheTableAlthoughTheSourcesKeyIsNotDeferrable() {
-    properties.put(DEFERRABLE_KEY, "false");
-    insertRows("a", "b");
-    shiftRowKeyedByName(1, "a");
-    shiftRowKeyedByName(2, "b");
-
-    assertThat(drainWithErrors()).isEmpty();
-    assertThat(listNames()).containsExactly("", "a", "b");
-  }
-
-  @Test
-  void keepsARowWhileTheDisplacedOneIsUpdatedAndDeleted() {
-    insertRows("a");
-    produceEvent("c", 1, "new", MOVE_TRANSACTION_ID);
-    updateRow(1, "a", 1, "b");
-    produceEvent("d", 1, "b", MOVE_TRANSACTION_ID);
-
-    assertThat(drainWithErrors()).isEmpty();
-    assertThat(listNames()).containsExactly("new", "", "");
   }
 
   @Test
@@ -425,33 +284,8 @@ class KeyUpdateTest extends SinkFixture {
   }
 
   @Test
-  void refusesTheTombstoneOfADisplacedRowInUpsertMode() {
-    setMode("upsert");
-    produceValue(Map.of("id", 1, "name", "a"));
-    produceValue(Map.of("id", 2, "name", "b"));
-    moveFlattenedRow(1, 2, "a");
-    moveFlattenedRow(2, 3, "b");
-
-    assertThat(drainWithErrors()).singleElement().asString().contains("deferrable");
-    assertThat(listNames()).containsExactly("", "a", "b");
-  }
-
-  @Test
-  void refusesTheTombstoneOfAnEqualDisplacedRowInUpsertMode() {
-    setMode("upsert");
-    produceValue(Map.of("id", 1, "name", "a"));
-    produceValue(Map.of("id", 2, "name", "a"));
-    moveFlattenedRow(1, 2, "a");
-    moveFlattenedRow(2, 3, "a");
-
-    assertThat(drainWithErrors()).singleElement().asString().contains(DEFERRABLE_KEY + "=false");
-    assertThat(listNames()).containsExactly("", "a", "a");
-  }
-
-  @Test
   void movesARowAgainAfterRepeatedEventsInUpsertMode() {
     setMode("upsert");
-    properties.put(DEFERRABLE_KEY, "false");
     produceValue(Map.of("id", 1, "name", "a"));
     for (int delivery = 0; delivery < 2; delivery++) {
       startWorker().drainRecords();
@@ -462,12 +296,6 @@ class KeyUpdateTest extends SinkFixture {
 
     assertThat(drainWithErrors()).isEmpty();
     assertThat(listNames()).containsExactly("", "", "b");
-  }
-
-  private void expectLostRow(int id) throws Exception {
-    drainWithErrors();
-    KnownBugs.expectFailure(
-        LOST_ROW_BUG, "Expected size: 1 but was: 0", () -> assertThat(lookUpRows(id)).hasSize(1));
   }
 
   private void moveFlattenedRow(int oldId, int newId, String name) {
@@ -490,17 +318,6 @@ class KeyUpdateTest extends SinkFixture {
             "before", Map.of("id", oldId, "name", oldName),
             "after", Map.of("id", id, "name", name),
             "source", createSource(transactionId)));
-  }
-
-  private void shiftRowKeyedByName(int id, String name) {
-    produceRecord(
-        PARTITION,
-        Map.of("name", name),
-        Map.of(
-            "op", "u",
-            "before", Map.of("id", id, "name", name),
-            "after", Map.of("id", id + 1, "name", name),
-            "source", createSource(MOVE_TRANSACTION_ID)));
   }
 
   private void insertRows(String... names) {

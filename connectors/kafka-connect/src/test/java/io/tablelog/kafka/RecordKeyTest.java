@@ -75,6 +75,7 @@ class RecordKeyTest extends SinkFixture {
   @ParameterizedTest
   @CsvSource({"topics, 'events,archive'", "topics.regex, .*"})
   void refusesEventsOfSeveralTopicsForOneTable(String setting, String topics) {
+    properties.put("tablelog.source.generated-columns", "false");
     createTable("debezium", "id string, number int");
     properties.put(setting, topics);
     produceRecord(PARTITION, "a", Map.of("op", "c", "after", ROW));

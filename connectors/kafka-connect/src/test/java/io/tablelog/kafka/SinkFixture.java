@@ -23,6 +23,7 @@ abstract class SinkFixture {
   static final TopicPartition PARTITION = new TopicPartition("events", 0);
   static final String SOURCE_SKIPPED_OPERATIONS = "tablelog.source.skipped.operations";
   static final String SOURCE_REPLACES_NULLS = "tablelog.source.replace.null.with.default";
+  static final String SOURCE_DEFERRABLE_KEY = "tablelog.source.deferrable-key";
 
   final SimulatedBrokers brokers = new SimulatedBrokers();
   final Map<TopicPartition, List<SinkRecord>> log = brokers.log;
@@ -74,6 +75,9 @@ abstract class SinkFixture {
 
   final void setMode(String mode) {
     properties.put("tablelog.mode", mode);
+    if (!mode.equals("append")) {
+      properties.put(SOURCE_DEFERRABLE_KEY, "false");
+    }
     if (mode.equals("debezium")) {
       properties.put(SOURCE_SKIPPED_OPERATIONS, "none");
       properties.put(SOURCE_REPLACES_NULLS, "false");

@@ -3,7 +3,6 @@ package io.tablelog.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tablelog.testing.KnownBugs;
 import java.util.Map;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
@@ -59,16 +58,45 @@ class UnsignedIntegerTest extends SinkFixture {
     assertThat(drainWithErrors()).singleElement().asString().contains("mode=precise");
   }
 
-  @Test
-  void refusesAFlattenedUnsignedNumberWithoutItsSourceType() throws Exception {
-    createTable("upsert", COLUMNS);
+  @ParameterizedTest
+  @ValueSource(strings = {"upsert", "append"})
+  void refusesAFlattenedNegativeNumberUntilTheModeIsDeclared(String mode) {
+    createTable(mode, COLUMNS);
+    properties.put("errors.tolerance", "all");
     produceValue(createRow(Long.parseUnsignedLong("18446744073709551615"), null));
-    drainWithErrors();
 
-    KnownBugs.expectFailure(
-        "fix5-kafka-mysql-unsigned-bigint-becomes-negative",
-        "Expecting empty but was: .*total.=-1",
-        () -> assertThat(lookUpRows(1)).isEmpty());
+    assertThatThrownBy(startWorker()::drainRecords).hasMessageContaining(DECLARATION + "=precise");
+    assertThat(countRows()).isZero();
+    properties.put(DECLARATION, "long");
+    startWorker().drainRecords();
+
+    assertThat(countRows()).isOne();
+  }
+
+  @Test
+  void refusesANegativeNumberInAnAppendedEvent() {
+    createTable(
+        "append",
+        "op string, after struct<id: bigint, total: bigint>, source struct<connector: string>");
+    produceEvent("postgresql", createRow(-1, null));
+    startWorker().drainRecords();
+    produceEvent("mysql", createRow(-1, null));
+
+    assertThatThrownBy(startWorker()::drainRecords).hasMessageContaining(DECLARATION + "=precise");
+    assertThat(countRows()).isOne();
+  }
+
+  @Test
+  void storesANegativeNumberOfAnotherProducer() {
+    createTable("upsert", COLUMNS);
+    produceValue(Map.of("id", 1L, "total", -1L));
+
+    assertThat(drainWithErrors()).isEmpty();
+    assertThat(lookUpRows(1)).containsExactly(Map.of("id", 1L, "total", -1L));
+  }
+
+  private long countRows() {
+    return table.getSnapshot().getRowCount();
   }
 
   private static Struct createRow(long total, String sourceType) {

@@ -8,5 +8,5 @@
   An insert over a stored row, followed by its delete, must restore that row under a deferrable key and must not under an ordinary one, and the records are equal. A further attempt needs a declaration that the key is deferrable.
   Ending batches only where no key is shared fails too, because a shift of all keys has no such point.
 - **Cost of undoing it:** Of 60 random histories with shared keys and no repetition, c6fb10b3 got none silently wrong and refused 9. Now 16 are wrong, and 5 are refused. Before it, 18 were wrong.
-- **Open:** The guide lists the cases.
-- **Test:** The expected failures of `KeyUpdateTest`. Its random model combines ordinary or shared keys with commits, repetitions from inside a transaction, and replays without a position.
+- **Fix:** [A declaration](../../decisions/connector-declarations.md) that the key is not deferrable is required, and the comparisons are deleted.
+- **Test:** `KeyUpdateTest.refusesToStartUnlessTheKeyIsDeclaredNotDeferrable`.
