@@ -34,11 +34,18 @@ final class TablePropertyRules {
               "an interval such as 'interval 30 days'",
               TablePropertyRules::parseInterval),
           OptionSpec.ofDuration("history.expire.max-snapshot-age-ms"));
+  private static final OptionSpec<Boolean> DELETION_VECTORS =
+      OptionSpec.ofBoolean("delta.enableDeletionVectors");
   private static final OptionSet FOREIGN_PROPERTIES =
       OptionSet.of(
               "table property",
               OptionSpec.ofChoice("delta.appendOnly", "false"),
-              OptionSpec.ofChoice("delta.enableChangeDataFeed", "false"),
+              // Every table has a change feed, which costs a write nothing.
+              OptionSpec.ofBoolean("delta.enableChangeDataFeed"),
+              DELETION_VECTORS,
+              OptionSpec.ofChoice("write.delete.mode", "merge-on-read"),
+              OptionSpec.ofChoice("write.update.mode", "merge-on-read"),
+              OptionSpec.ofChoice("write.merge.mode", "merge-on-read"),
               OptionSpec.ofChoice("delta.enableTypeWidening", "true"),
               OptionSpec.ofChoice("delta.columnMapping.mode", "id", "name"),
               OptionSpec.ofChoice("delta.isolationLevel", "serializable")
@@ -85,19 +92,29 @@ final class TablePropertyRules {
           .findValue(option)
           .ifPresent(
               retention ->
-                  checkArgument(
-                      stored.put(
-                              TableProperties.RETENTION,
-                              retention.plusMillis(999).toSeconds() + "s")
-                          == null,
-                      "The table property %s sets the retention a second time",
-                      option.name()));
+                  putTranslation(stored, option, retention.plusMillis(999).toSeconds() + "s"));
     }
+    foreign
+        .findValue(DELETION_VECTORS)
+        .ifPresent(isEnabled -> putTranslation(stored, DELETION_VECTORS, isEnabled.toString()));
     return stored;
+  }
+
+  private static void putTranslation(
+      Map<String, String> stored, OptionSpec<?> option, String value) {
+    String key = convertKey(option.name());
+    checkArgument(
+        stored.put(key, value) == null,
+        "The table property %s sets the %s a second time",
+        option.name(),
+        key);
   }
 
   /** Returns the key under which the property {@code key} is stored. */
   static String convertKey(String key) {
+    if (DELETION_VECTORS.name().equalsIgnoreCase(key)) {
+      return TableProperties.DELETION_VECTORS;
+    }
     return RETENTIONS.stream().anyMatch(option -> option.name().equalsIgnoreCase(key))
         ? TableProperties.RETENTION
         : key;

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -106,8 +107,14 @@ public class TablelogFormat
   static void checkPath(@Nullable String path, String tableName) {
     // A cached query or a stream is planned in a clone of its session, which forgets USE.
     if (path != null) {
+      List<String> parts = parseName(tableName);
       checkName(
-          path, resolvePath(path, tableName.substring(0, tableName.indexOf('.')), null), tableName);
+          path,
+          resolvePath(
+              path,
+              parts.get(0),
+              (catalog, table) -> Identifier.of(new String[] {parts.get(1)}, table)),
+          tableName);
     }
   }
 
@@ -130,24 +137,23 @@ public class TablelogFormat
   }
 
   private static QualifiedName resolvePath(String path, SparkSession session) {
-    return resolvePath(path, session.catalog().currentCatalog(), session);
+    return resolvePath(
+        path,
+        session.catalog().currentCatalog(),
+        (catalog, table) -> Identifiers.resolveUnqualifiedName(session, catalog, table));
   }
 
-  /**
-   * {@code session} supplies the current namespace, and is null if an earlier call has checked
-   * that.
-   */
+  /** {@code qualifier} gets the catalog and the table of a name without a namespace. */
   private static QualifiedName resolvePath(
-      String path, String currentCatalog, @Nullable SparkSession session) {
+      String path, String currentCatalog, BiFunction<String, String, Identifier> qualifier) {
     return path.contains("/")
         ? resolveLocation(qualifyLocation(path))
-        : resolveName(path, currentCatalog, session);
+        : resolveName(path, currentCatalog, qualifier);
   }
 
   private static QualifiedName resolveName(
-      String text, String currentCatalog, @Nullable SparkSession session) {
-    List<String> parts =
-        new ArrayList<>(CollectionConverters.asJava(UnresolvedAttribute.parseAttributeName(text)));
+      String text, String currentCatalog, BiFunction<String, String, Identifier> qualifier) {
+    List<String> parts = new ArrayList<>(parseName(text));
     String table = parts.remove(parts.size() - 1);
     Set<String> catalogs = findWarehouses().keySet();
     String catalog =
@@ -157,13 +163,15 @@ public class TablelogFormat
         "Table %s is in none of the Tablelog catalogs %s",
         text,
         catalogs);
-    if (parts.isEmpty()) {
-      if (session != null) {
-        Identifiers.checkUnqualifiedName(session, catalog, table);
-      }
-      parts.add(TablelogCatalog.NAMESPACE);
-    }
-    return new QualifiedName(catalog, Identifier.of(parts.toArray(String[]::new), table));
+    return new QualifiedName(
+        catalog,
+        parts.isEmpty()
+            ? qualifier.apply(catalog, table)
+            : Identifier.of(parts.toArray(String[]::new), table));
+  }
+
+  private static List<String> parseName(String text) {
+    return CollectionConverters.asJava(UnresolvedAttribute.parseAttributeName(text));
   }
 
   private static QualifiedName resolveLocation(Path location) {

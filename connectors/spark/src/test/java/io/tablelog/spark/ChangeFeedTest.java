@@ -1,5 +1,6 @@
 package io.tablelog.spark;
 
+import static org.apache.spark.sql.connect.FakeConnectServer.handleRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,7 +8,6 @@ import io.tablelog.client.Table;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.testing.Examples;
-import io.tablelog.testing.KnownBugs;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +16,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.streaming.Trigger;
@@ -55,25 +56,35 @@ class ChangeFeedTest extends StreamFixture {
   }
 
   @Test
-  void keepsItsEndBetweenTheActionsOfSparkConnect() throws Exception {
-    Map<String, String> withoutEnd = Map.of("startingVersion", "1");
-    Map<String, String> withEnd =
-        Map.of("startingVersion", "1", "endingVersion", String.valueOf(getVersion("input")));
-    long firstCount = countWithPlanId(withoutEnd, 1);
+  void requiresAnEndInAQueryOfSparkConnect() {
+    Map<String, String> withoutEnd = Map.of("readChangeFeed", "true", "startingVersion", "1");
+    String query =
+        "SELECT id, p FROM input WITH ('readChangeFeed' = 'true', 'startingVersion' = '1')";
+    runSql("CREATE TEMPORARY VIEW changes AS " + query);
+    for (Supplier<Dataset<Row>> definition :
+        List.<Supplier<Dataset<Row>>>of(
+            () -> spark.read().options(withoutEnd).table("input"),
+            () -> spark.read().options(withoutEnd).format("tablelog").load("input"),
+            () -> spark.sql(query),
+            () -> spark.table("changes"))) {
+      assertThatThrownBy(() -> handleRequest(definition))
+          .hasMessageContainingAll("endingVersion", "current_version");
+    }
+
+    Map<String, String> withEnd = Map.of("startingVersion", "1", "endingVersion", "2");
     runSql("INSERT INTO input VALUES (4, 'd')");
-    long secondCount = countWithPlanId(withoutEnd, 1);
-
-    assertThat(countWithPlanId(withEnd, 2)).isEqualTo(firstCount);
-    KnownBugs.expectFailure(
-        "spark4-connect-feed-end-moves-between-actions",
-        "expected: 3L but was: 4L",
-        () -> assertThat(secondCount).isEqualTo(firstCount));
-  }
-
-  /** Spark Connect sends the unresolved plan of a DataFrame with each action. */
-  private long countWithPlanId(Map<String, String> options, long planId) {
-    return createDataFrameWithPlanId(readFeed(options).queryExecution().logical().clone(), planId)
-        .count();
+    assertThat(handleRequest(() -> readFeed(withEnd).count())).isEqualTo(3);
+    assertThat(
+            handleRequest(() -> spark.readStream().options(withoutEnd).table("input"))
+                .isStreaming())
+        .isTrue();
+    handleRequest(() -> spark.sql("INSERT INTO output " + query));
+    handleRequest(
+        () ->
+            spark.sql(
+                "WITH feed AS (%s) MERGE INTO output USING feed ON output.id = feed.id WHEN MATCHED AND feed.id = 1 THEN DELETE"
+                    .formatted(query)));
+    assertOutput("2", "3", "4");
   }
 
   @Test

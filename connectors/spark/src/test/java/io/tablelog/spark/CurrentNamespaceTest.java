@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +66,27 @@ class CurrentNamespaceTest extends SparkFixture {
     runSql("USE lake.DEFAULT");
     overwriteTable(spark, "orders");
     assertThat(queryRows("TABLE default.orders")).containsExactly("0");
+  }
+
+  @Test
+  void resolvesANameThatOnlyTheCurrentNamespaceHas() throws Exception {
+    assertThat(formatRows(spark.read().format("tablelog").load("changes"))).containsExactly("3");
+    spark.range(1).write().format("tablelog").save("copy");
+    spark
+        .readStream()
+        .format("tablelog")
+        .load("changes")
+        .writeStream()
+        .format("tablelog")
+        .option("checkpointLocation", directory.resolve("checkpoint").toString())
+        .trigger(Trigger.AvailableNow())
+        .start("copy")
+        .awaitTermination();
+    runSql("CALL lake.system.merge('copy', 'orders', 'id')");
+
+    assertThat(formatRows(spark.read().format("tablelog").load("copy").cache()))
+        .containsExactlyInAnyOrder("0", "2", "3");
+    assertThat(queryRows("SELECT count(*) FROM staging.copy")).containsExactly("3");
   }
 
   private static void overwriteTable(SparkSession session, String path) {

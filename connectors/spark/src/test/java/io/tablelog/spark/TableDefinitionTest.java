@@ -75,6 +75,19 @@ class TableDefinitionTest extends SparkFixture {
   }
 
   @Test
+  void acceptsTheForeignPropertiesThatDescribeItsBehaviour() {
+    runSql(
+        "CREATE TABLE t (id INT) TBLPROPERTIES ('delta.enableChangeDataFeed' = 'true', 'delta.enableDeletionVectors' = 'true', 'write.merge.mode' = 'merge-on-read', 'write.delete.mode' = 'merge-on-read')",
+        "ALTER TABLE t SET TBLPROPERTIES ('delta.enableDeletionVectors' = 'false')");
+    assertThat(catalog.loadTable("t").getDefinition().getProperties())
+        .containsEntry(TableProperties.DELETION_VECTORS, "false");
+
+    runSql("ALTER TABLE t UNSET TBLPROPERTIES ('delta.enableDeletionVectors')");
+    assertThat(catalog.loadTable("t").getDefinition().getProperties())
+        .doesNotContainKey(TableProperties.DELETION_VECTORS);
+  }
+
+  @Test
   void runsTheOutputOfShowCreateTable() {
     runSql(
         "CREATE TABLE t (id INT NOT NULL COMMENT 'key', p STRING) PARTITIONED BY (p) TBLPROPERTIES ('delta.deletedFileRetentionDuration' = 'interval 30 days')");

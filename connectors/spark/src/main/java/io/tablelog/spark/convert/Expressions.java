@@ -50,6 +50,25 @@ public final class Expressions {
     return expression.transformUp(PartialFunction.fromFunction(rule::apply));
   }
 
+  /** Rewrites {@code expression} over the input of the projections at the top of {@code plan}. */
+  public static Expression inlineAliases(Expression expression, LogicalPlan plan) {
+    if (!(plan instanceof Project project)) {
+      return expression;
+    }
+    Expression inlined =
+        transformNodes(
+            expression,
+            node -> node instanceof Attribute column ? findDefinition(project, column) : node);
+    return inlineAliases(inlined, project.child());
+  }
+
+  private static Expression findDefinition(Project project, Attribute column) {
+    return project.projectList().find(output -> output.exprId().equals(column.exprId())).get()
+            instanceof Alias alias
+        ? alias.child()
+        : column;
+  }
+
   /** Returns the columns of {@code plan} that any of {@code expressions} reads. */
   public static List<Attribute> listReadColumns(LogicalPlan plan, Stream<Expression> expressions) {
     AttributeSet references = AttributeSet.apply(Seqs.collect(expressions));

@@ -10,7 +10,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.AttributeSet;
 import org.apache.spark.sql.catalyst.expressions.Expression;
@@ -43,31 +42,14 @@ public final class ExpressionOptimizer {
             new OpaquePlan(LocalRelation$.MODULE$.apply(columns)),
             inputs.stream().map(Expressions::createAlias));
     LogicalPlan optimized = SparkSession.active().sessionState().optimizer().execute(projection);
+    LogicalPlan leaf = optimized.find(node -> !(node instanceof Project)).get();
+    checkState(leaf instanceof OpaquePlan, "Cannot evaluate %s in a row change", leaf);
+    // The optimizer moves common subexpressions into further projections.
     IdentityHashMap<Expression, Expression> outputs = new IdentityHashMap<>();
     Streams.forEachPair(
         inputs.stream(),
         Seqs.stream(optimized.output()),
-        (input, output) -> outputs.put(input, inlineAliases(output, optimized)));
+        (input, output) -> outputs.put(input, Expressions.inlineAliases(output, optimized)));
     return input -> outputs.getOrDefault(input, input);
-  }
-
-  /** The optimizer moves common subexpressions into further projections. */
-  private static Expression inlineAliases(Expression expression, LogicalPlan plan) {
-    if (!(plan instanceof Project project)) {
-      checkState(plan instanceof OpaquePlan, "Cannot evaluate %s in a row change", plan);
-      return expression;
-    }
-    Expression inlined =
-        Expressions.transformNodes(
-            expression,
-            node -> node instanceof Attribute column ? findDefinition(project, column) : node);
-    return inlineAliases(inlined, project.child());
-  }
-
-  private static Expression findDefinition(Project project, Attribute column) {
-    return project.projectList().find(output -> output.exprId().equals(column.exprId())).get()
-            instanceof Alias alias
-        ? alias.child()
-        : column;
   }
 }

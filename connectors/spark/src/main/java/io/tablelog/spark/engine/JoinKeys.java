@@ -13,16 +13,20 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.expressions.And;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.BinaryComparison;
 import org.apache.spark.sql.catalyst.expressions.Cast;
+import org.apache.spark.sql.catalyst.expressions.CollationKey;
 import org.apache.spark.sql.catalyst.expressions.EqualNullSafe;
 import org.apache.spark.sql.catalyst.expressions.EqualTo;
 import org.apache.spark.sql.catalyst.expressions.EvalMode;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.If;
 import org.apache.spark.sql.catalyst.expressions.IsNotNull;
+import org.apache.spark.sql.catalyst.expressions.IsNull;
 import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.expressions.Or;
 import org.apache.spark.sql.catalyst.expressions.XxHash64;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.util.UnsafeRowUtils;
@@ -30,6 +34,7 @@ import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.IntegralType;
+import org.apache.spark.sql.types.StringType;
 import scala.Option;
 
 /** What the ON condition requires of a target row, of a source row, and of their keys. */
@@ -47,7 +52,10 @@ final class JoinKeys {
   JoinKeys(RowChange change, Schema schema) {
     this.schema = schema;
     LogicalPlan target = change.target();
-    List<Expression> conjuncts = Expressions.splitConjuncts(change.joinCondition());
+    List<Expression> conjuncts =
+        Expressions.splitConjuncts(change.joinCondition()).stream()
+            .map(JoinKeys::foldNullMatch)
+            .toList();
     conjunctCount = conjuncts.size();
     for (Expression conjunct : conjuncts) {
       if (readsOnly(conjunct, target)) {
@@ -64,11 +72,46 @@ final class JoinKeys {
                     readsOnly(operands.target, target)
                         && readsOnly(operands.source, change.source().orElseThrow()))
             // Strings that are equal in a collation may have different hashes.
+            .map(JoinKeys::useCollationKeys)
             .filter(operands -> UnsafeRowUtils.isBinaryStable(operands.target.dataType()))
             .forEach(
                 operands -> addEquality(moveCastToSource(operands), conjunct instanceof EqualTo));
       }
     }
+  }
+
+  /** Rewrites {@code a = b OR (a IS NULL AND b IS NULL)}, in any order, as {@code a <=> b}. */
+  private static Expression foldNullMatch(Expression conjunct) {
+    if (conjunct instanceof Or or) {
+      for (List<Expression> operands :
+          List.of(List.of(or.left(), or.right()), List.of(or.right(), or.left()))) {
+        if (operands.get(0) instanceof EqualTo equality
+            && operands.get(1) instanceof And nulls
+            && ((testsNull(nulls.left(), equality.left())
+                    && testsNull(nulls.right(), equality.right()))
+                || (testsNull(nulls.left(), equality.right())
+                    && testsNull(nulls.right(), equality.left())))) {
+          return new EqualNullSafe(equality.left(), equality.right());
+        }
+      }
+    }
+    return conjunct;
+  }
+
+  /** Returns whether {@code condition} holds exactly if {@code operand} is null. */
+  private static boolean testsNull(Expression condition, Expression operand) {
+    return condition instanceof IsNull test
+        && (test.child().semanticEquals(operand)
+            || (operand instanceof Cast cast
+                && !Cast.forceNullable(cast.child().dataType(), cast.dataType())
+                && testsNull(condition, cast.child())));
+  }
+
+  private static Equality useCollationKeys(Equality equality) {
+    return equality.target.dataType() instanceof StringType type
+            && !UnsafeRowUtils.isBinaryStable(type)
+        ? new Equality(new CollationKey(equality.target), new CollationKey(equality.source))
+        : equality;
   }
 
   private void addEquality(Equality equality, boolean rejectsNull) {

@@ -5,10 +5,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.tablelog.spark.read.FeedTable;
 import io.tablelog.spark.session.TableVersion;
 import io.tablelog.spark.session.VersionedTable;
+import io.tablelog.spark.write.WriteStatements;
 import java.util.Optional;
 import org.apache.spark.sql.catalyst.analysis.AnalysisContext;
 import org.apache.spark.sql.catalyst.analysis.EliminateSubqueryAliases;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
+import org.apache.spark.sql.catalyst.plans.logical.Command;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.catalyst.streaming.StreamingRelationV2;
@@ -27,6 +29,8 @@ import scala.jdk.javaapi.CollectionConverters;
  * does not get the options of a read, and so cannot return other columns for them.
  */
 final class ResolveChangeFeeds extends Rule<LogicalPlan> {
+  private static final String CONNECT_PACKAGE = "org.apache.spark.sql.connect.";
+
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
     PartialFunction<LogicalPlan, Boolean> isFeed =
@@ -41,12 +45,34 @@ final class ResolveChangeFeeds extends Rule<LogicalPlan> {
                         PartialFunction.fromFunction(node -> node.children().isEmpty()))
                     .count(Boolean.TRUE::equals)
                 > 1;
+    boolean requiresEnd = isAnalyzedForEachAction(plan);
     return plan.transformUpWithSubqueries(
         PartialFunction.fromFunction(
             node ->
                 findFeedOptions(node)
                     .map(options -> resolveFeed(node, options, isPartOfStatement))
+                    .map(feed -> requiresEnd ? requireDeclaredEnd(feed) : feed)
                     .orElse(node)));
+  }
+
+  /**
+   * A client of Spark Connect sends the plan of a DataFrame again with each action, and nothing
+   * distinguishes that from a new DataFrame. A command runs once.
+   */
+  private static boolean isAnalyzedForEachAction(LogicalPlan plan) {
+    return !(plan instanceof Command)
+        && WriteStatements.listWrites(plan).isEmpty()
+        && StackWalker.getInstance()
+            .walk(
+                frames ->
+                    frames.anyMatch(frame -> frame.getClassName().startsWith(CONNECT_PACKAGE)));
+  }
+
+  private static LogicalPlan requireDeclaredEnd(LogicalPlan feed) {
+    checkArgument(
+        !feed.exists(node -> FeedTable.findHeadVersion(node).isPresent()),
+        "With Spark Connect, a query of the change feed needs the option endingVersion or endingTimestamp, because each action would otherwise read up to another version. Get the head with CALL CATALOG.system.current_version('TABLE'), and pass it as endingVersion");
+    return feed;
   }
 
   /** A read by name is unresolved here, and one through {@code format("tablelog")} is resolved. */

@@ -30,7 +30,8 @@ final class SessionRules {
         new SkipCommittedStatements(),
         new RestoreSourceCtes(),
         new EvolveSchemas(),
-        new CheckOverwriteSchema());
+        new CheckOverwriteSchema(),
+        new FillAbsentMembers());
   }
 
   static void injectRules(SparkSessionExtensions extensions) {

@@ -53,6 +53,12 @@ record SqlProcedure(
               () -> new IllegalArgumentException("Argument " + parameter + " must not be null"));
     }
 
+    Arguments withText(String parameter, String text) {
+      Map<String, String> changed = new HashMap<>(values);
+      changed.put(parameter, text);
+      return new Arguments(changed);
+    }
+
     List<String> getNames(String parameter) {
       return Splitter.on(',')
           .trimResults()
@@ -117,9 +123,12 @@ record SqlProcedure(
         arguments -> {
           String tableName = arguments.getText("table");
           if (TableNames.isValid(tableName)) {
-            Identifiers.checkUnqualifiedName(SparkSession.active(), catalogName, tableName);
+            tableName =
+                Identifiers.toName(
+                    Identifiers.resolveUnqualifiedName(
+                        SparkSession.active(), catalogName, tableName));
           }
-          Result result = body.apply(warehouse, arguments);
+          Result result = body.apply(warehouse, arguments.withText("table", tableName));
           onTableChange.accept(tableName);
           return result;
         });

@@ -6,6 +6,8 @@ import com.google.common.base.Ascii;
 import io.tablelog.core.service.TableNames;
 import java.util.Optional;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.analysis.UnresolvedAttribute;
+import org.apache.spark.sql.catalyst.util.QuotingUtils;
 import org.apache.spark.sql.connector.catalog.Identifier;
 
 /** Converts between Spark's identifiers and the names of a warehouse's catalog. */
@@ -37,21 +39,31 @@ public final class Identifiers {
   }
 
   /**
-   * Refuses {@code tableName}, which names no namespace and so means a table in {@code default},
-   * while SQL in {@code session} would resolve it in another namespace of {@code catalogName}.
+   * Returns the table that {@code tableName}, which has no namespace, means in {@code catalogName}:
+   * the one in the current namespace of {@code session}, as in SQL.
+   *
+   * @throws IllegalArgumentException if {@code default} has another table of that name, which the
+   *     name means in release 0.2.0
    */
-  public static void checkUnqualifiedName(
+  public static Identifier resolveUnqualifiedName(
       SparkSession session, String catalogName, String tableName) {
-    if (session.catalog().currentCatalog().equals(catalogName)) {
-      String namespace = session.catalog().currentDatabase();
-      checkArgument(
-          namespace.isEmpty() || Ascii.equalsIgnoreCase(namespace, TableNames.DEFAULT_NAMESPACE),
-          "The table name %s is ambiguous, because the current namespace is %s; write %s.%s or default.%s",
-          tableName,
-          namespace,
-          namespace,
-          tableName,
-          tableName);
+    Identifier inDefault = Identifier.of(new String[] {TableNames.DEFAULT_NAMESPACE}, tableName);
+    if (!session.catalog().currentCatalog().equals(catalogName)) {
+      return inDefault;
     }
+    String namespace = session.catalog().currentDatabase();
+    if (namespace.isEmpty() || Ascii.equalsIgnoreCase(namespace, TableNames.DEFAULT_NAMESPACE)) {
+      return inDefault;
+    }
+    checkArgument(
+        !session.catalog().tableExists(QuotingUtils.quoteIdentifier(catalogName) + "." + inDefault),
+        "The table name %s is ambiguous, because the current namespace is %s; write %s.%s or default.%s",
+        tableName,
+        namespace,
+        namespace,
+        tableName,
+        tableName);
+    return Identifier.of(
+        new String[] {UnresolvedAttribute.parseAttributeName(namespace).head()}, tableName);
   }
 }

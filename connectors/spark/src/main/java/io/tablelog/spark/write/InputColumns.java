@@ -3,6 +3,7 @@ package io.tablelog.spark.write;
 import com.google.common.collect.MoreCollectors;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
+import io.tablelog.spark.convert.Expressions;
 import io.tablelog.spark.convert.RowCondition;
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.spark.convert.SparkSchemas;
@@ -69,7 +70,7 @@ public final class InputColumns {
               null,
               tableName,
               createAttributes(expected),
-              input,
+              AbsentMembers.fillMembers(input, expected),
               true,
               SQLConf.get(),
               method.getParameterTypes()[5] == boolean.class ? allowsAbsent : fillMode);
@@ -124,7 +125,9 @@ public final class InputColumns {
         .map(
             column ->
                 BindReferences.bindReference(
-                    (Expression) column, package$.MODULE$.AttributeSeq(attributes), false))
+                    Expressions.inlineAliases((Expression) column, project.child()),
+                    package$.MODULE$.AttributeSeq(attributes),
+                    false))
         .toList();
   }
 

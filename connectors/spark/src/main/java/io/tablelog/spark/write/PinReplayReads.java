@@ -232,9 +232,9 @@ public final class PinReplayReads extends Rule<LogicalPlan> {
    */
   private static Optional<TableVersion> adaptSchema(VersionedTable current, TableVersion earlier) {
     List<Field> fields = current.getTableVersion().getSchema().getFields();
-    TableChange[] changes =
-        SchemaEvolution.findChanges(earlier.getSchema(), SparkSchemas.toSparkSchema(fields));
     try {
+      TableChange[] changes =
+          SchemaEvolution.findChanges(earlier.getSchema(), SparkSchemas.toSparkSchema(fields));
       var adapted =
           (VersionedTable) ((VersionedTable) current.withVersion(earlier)).withChanges(changes);
       return Optional.of(adapted.getTableVersion())
@@ -243,7 +243,7 @@ public final class PinReplayReads extends Rule<LogicalPlan> {
                   hasFields(
                       version.getSchema().getFields(), fields, earlier.getSchema().getFields()));
     } catch (IllegalArgumentException e) {
-      // A column was replaced by one with another nested type.
+      // A column was replaced by one with another type.
       return Optional.empty();
     }
   }

@@ -87,13 +87,9 @@ public final class SinkRun {
           batch.epoch());
       if (requestedId.isPresent()) {
         formerWriter = findFormerWriter(chain, batch, hasWriterId);
-      } else {
-        checkDefaultWriter(table, batch);
       }
-      writer =
-          SinkWriter.loadWriter(
-              table,
-              new SinkCheckpoint(requestedId.orElse(DefaultStream.WRITER_ID), batch.epoch()));
+      String newId = requestedId.orElseGet(() -> assignWriterId(query, table, batch));
+      writer = SinkWriter.loadWriter(table, new SinkCheckpoint(newId, batch.epoch()));
     } else if (isPromoted) {
       long nextEpoch = writer.findNextEpochAfterPromotion(batch);
       checkState(
@@ -183,13 +179,21 @@ public final class SinkRun {
         : Optional.empty();
   }
 
-  /** Refuses a new checkpoint without a writer id, unless it is the table's first. */
-  private static void checkDefaultWriter(Table table, MicroBatch batch) {
+  /**
+   * Returns the id of a new checkpoint without a writer id. Outside a pipeline, only the table's
+   * first one is accepted.
+   */
+  private static String assignWriterId(StreamExecution query, Table table, MicroBatch batch) {
+    Optional<PipelineFlow> flow = PipelineFlow.findFlow(query);
+    if (flow.isPresent()) {
+      return flow.get().beginGeneration(table, batch);
+    }
     Optional<String> refusal = DefaultStream.findRefusal(table);
     // Another driver of this checkpoint can have committed since this one read the sink file.
     if (refusal.isPresent() && findOwnCommit(table, batch, DefaultStream.WRITER_ID).isEmpty()) {
       throw new IllegalStateException(refusal.get());
     }
+    return DefaultStream.WRITER_ID;
   }
 
   /** Returns the commit of {@code batch} under {@code writerId}, if it is in effect. */

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.spark.convert.SparkSchemas;
 import io.tablelog.spark.option.OptionSet;
 import io.tablelog.spark.option.OptionSpec;
 import io.tablelog.spark.option.OptionValues;
@@ -93,7 +94,12 @@ public final class UpsertOptions {
   }
 
   ChangeLayout createLayout(TableVersion target, StructType input) {
-    TableDefinition definition = target.getDefinition();
+    TableDefinition definition =
+        target
+            .getDefinition()
+            .applyChanges(
+                AbsentMembers.listRemovals(
+                    input, SparkSchemas.toSparkSchema(target.getSchema().getFields())));
     checkArgument(
         definition.findPrimaryKey().isPresent(),
         "An upsert requires a primary key; declare one with ALTER TABLE %s SET TBLPROPERTIES ('primary-key' = 'COLUMN, ...')",

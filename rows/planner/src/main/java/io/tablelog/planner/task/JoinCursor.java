@@ -137,7 +137,7 @@ final class JoinCursor {
       long targetRowCount = keyMatches.keyHashes().stream().filter(hash -> hash == keyHash).count();
       checkArgument(
           targetRowCount * candidateCount <= MAX_PAIR_COUNT,
-          "The merge would compare %s rows of one target file with each of %s source rows that have the same key, which exceeds the limit of %s pairs; add a more selective equality to ON, or deduplicate the source",
+          "The merge would compare %s rows of one target file with each of %s source rows, because no equality of ON separates them, which exceeds the limit of %s pairs; add a conjunct with = or <=> on a more selective key to ON, or deduplicate the source",
           targetRowCount,
           candidateCount,
           MAX_PAIR_COUNT);
