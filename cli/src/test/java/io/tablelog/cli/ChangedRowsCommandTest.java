@@ -92,6 +92,23 @@ class ChangedRowsCommandTest {
   }
 
   @Test
+  void listsOnlyTheKeyOfADeletedRowWithoutPreimages() throws IOException {
+    runner.runText("create", "keyed", "--schema=id int, tag string", "--primary-key=id");
+    Path rows = Files.writeString(directory.resolve("keyed.csv"), "id,tag\n1,a\n2,b\n");
+    runner.runText("append", "keyed", rows.toString(), "--no-batch-id");
+    runner.runText("update", "keyed", "--set=tag = 'c'", "--where=id = 1", "--no-batch-id");
+    runner.runText("delete", "keyed", "--where=id = 2", "--no-batch-id");
+
+    assertThat(runner.runJson("changes", "keyed", "--from=2", "--rows", "--no-preimages"))
+        .map(row -> row.get("_change_type").asText() + " " + row.get("id") + " " + row.get("tag"))
+        .containsExactly("update_postimage 1 \"c\"", "delete 2 null");
+    assertThat(runner.runFailure(2, "changes", "keyed", "--from=2", "--no-preimages"))
+        .contains("needs --rows");
+    assertThat(runner.runFailure(2, "changes", "t", "--from=0", "--rows", "--no-preimages"))
+        .contains("primary key");
+  }
+
+  @Test
   void refusesFilterAndAmbiguousColumn() {
     assertThat(runner.runFailure(2, "changes", "t", "--from=0", "--rows", "--where=id = 1"))
         .contains("cannot be used with --rows");

@@ -52,6 +52,12 @@ public final class ChangesCommand extends TableCommand {
       description = "List inserted and deleted rows, and both images of updated rows.")
   private boolean listsRows;
 
+  @Option(
+      names = "--no-preimages",
+      description =
+          "With --rows, omit an updated row's old values, and list only a deleted row's key.")
+  private boolean omitsPreimages;
+
   @Mixin private final FileFilterOption filter = new FileFilterOption();
 
   @Override
@@ -67,6 +73,7 @@ public final class ChangesCommand extends TableCommand {
         afterVersion,
         throughVersion,
         head.getVersion());
+    checkArgument(listsRows || !omitsPreimages, "--no-preimages needs --rows");
     if (listsRows) {
       printRows(table, throughVersion);
     } else {
@@ -86,7 +93,8 @@ public final class ChangesCommand extends TableCommand {
   private void printRows(Table table, long throughVersion) {
     checkArgument(!filter.isSpecified(), "--where selects files, and cannot be used with --rows");
     try (FileStores stores = new FileStores(getOptions().getEnvironment())) {
-      ChangedRows rows = new ChangedRows(table, stores, afterVersion, throughVersion);
+      ChangedRows rows =
+          new ChangedRows(table, stores, afterVersion, throughVersion, !omitsPreimages);
       ChangeFeed.checkColumnNames(rows.getColumns());
       List<String> names = new ArrayList<>(Lists.transform(rows.getColumns(), Field::name));
       names.addAll(ChangeFeed.ADDED_COLUMNS);

@@ -290,7 +290,21 @@ public final class DataEngine implements AutoCloseable {
    *     iteration, if the changes of a commit have expired
    */
   public Iterable<ChangedRow> readChangedRows(Table table, long afterVersion, long throughVersion) {
-    return new ChangedRows(table, database.getFileStores(), afterVersion, throughVersion);
+    return new ChangedRows(
+        table, database.getFileStores(), afterVersion, throughVersion, /* hasPreimages= */ true);
+  }
+
+  /**
+   * Like {@link #readChangedRows}, for a reader that applies changes by the primary key of {@code
+   * throughVersion}. It omits preimages, and a deleted row has null in all but the key's columns.
+   * An update that changes the key is a delete and an insert.
+   *
+   * @throws IllegalArgumentException if the table has no primary key at {@code throughVersion}
+   */
+  public Iterable<ChangedRow> readChangedRowsWithoutPreimages(
+      Table table, long afterVersion, long throughVersion) {
+    return new ChangedRows(
+        table, database.getFileStores(), afterVersion, throughVersion, /* hasPreimages= */ false);
   }
 
   /**

@@ -11,6 +11,7 @@ import io.tablelog.data.input.RowSource;
 import io.tablelog.jobs.feed.ChangeFeed;
 import io.tablelog.jobs.feed.ChangeSplit;
 import io.tablelog.jobs.feed.ChangeSplitReader;
+import io.tablelog.jobs.feed.FeedColumns;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.FileStores;
 import java.lang.management.ManagementFactory;
@@ -47,7 +48,7 @@ final class ChangeFeedMemoryTest extends WarehouseTest {
     try (FileStores stores = new FileStores(Map.of())) {
       TableReader reader = new TableReader(table.getDefinition(), table.getObjectStore(), stores);
       long initialBytes = threads.getCurrentThreadAllocatedBytes();
-      var unused = new ChangeSplitReader(reader, List.of(), split);
+      var unused = new ChangeSplitReader(reader, FeedColumns.withPreimages(List.of()), split);
       return threads.getCurrentThreadAllocatedBytes() - initialBytes;
     }
   }

@@ -457,8 +457,9 @@ final class KeyedModelTest extends WarehouseTest {
   }
 
   private void checkFeed(long throughVersion) {
-    while (feedVersion < throughVersion) {
-      FeedCheck.checkCommit(table, fileStores, ++feedVersion);
+    if (feedVersion < throughVersion) {
+      FeedCheck.checkRange(table, fileStores, feedVersion, throughVersion);
+      feedVersion = throughVersion;
     }
   }
 

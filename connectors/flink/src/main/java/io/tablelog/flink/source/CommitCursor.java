@@ -8,6 +8,7 @@ import io.tablelog.jobs.feed.ChangeCursor;
 import io.tablelog.jobs.feed.ChangeFeed;
 import io.tablelog.jobs.feed.ChangeSplit;
 import io.tablelog.jobs.feed.ChangeType;
+import io.tablelog.jobs.feed.FeedColumns;
 import io.tablelog.parquet.read.TableReader;
 import java.util.Arrays;
 import java.util.List;
@@ -50,11 +51,11 @@ final class CommitCursor implements SplitCursor {
     List<ChangeSplit> parts =
         ImmutableList.copyOf(
             ChangeFeed.planSplits(table, split.afterVersion(), split.throughVersion()));
-    this.rows = new ChangeCursor(reader, columns, parts.iterator());
+    this.rows = new ChangeCursor(reader, FeedColumns.withPreimages(columns), parts.iterator());
     this.keys =
         new ChangeCursor(
             reader,
-            Arrays.stream(keyIndexes).mapToObj(columns::get).toList(),
+            FeedColumns.withPreimages(Arrays.stream(keyIndexes).mapToObj(columns::get).toList()),
             parts.stream()
                 .filter(
                     part ->

@@ -1,5 +1,6 @@
 package io.tablelog.spark.read;
 
+import io.tablelog.core.schema.Field;
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.Snapshot;
 import io.tablelog.core.file.DataFile;
@@ -12,7 +13,7 @@ import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.connector.read.PartitionReaderFactory;
 
 /** A stream of the change feed. The rows of the initial snapshot are inserts of its version. */
-record FeedContent(TableVersion plannedVersion) implements StreamContent {
+record FeedContent(TableVersion plannedVersion, List<Field> keyColumns) implements StreamContent {
   @Override
   public boolean rejectsCommit(HistoryEntry entry) {
     return false;
@@ -54,6 +55,6 @@ record FeedContent(TableVersion plannedVersion) implements StreamContent {
     return new FeedReaderFactory(
         plannedVersion.withSnapshot(context.head()).getFiles(),
         plannedVersion.getSchema(),
-        context.readSchema());
+        context.readSchema(), keyColumns);
   }
 }

@@ -1,5 +1,6 @@
 package io.tablelog.spark.read;
 
+import io.tablelog.jobs.feed.FeedColumns;
 import com.google.common.collect.Maps;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
@@ -25,8 +26,9 @@ import org.apache.spark.unsafe.types.UTF8String;
  *
  * @param readSchema whole columns of {@code schema} in its order, and then columns that the feed
  *     adds
+ * @param keyColumns as in {@link FeedColumns}
  */
-record FeedReaderFactory(TableFiles table, Schema schema, StructType readSchema)
+record FeedReaderFactory(TableFiles table, Schema schema, StructType readSchema, List<Field> keyColumns)
     implements PartitionReaderFactory {
   private static final Map<ChangeType, UTF8String> LABELS =
       Maps.toMap(EnumSet.allOf(ChangeType.class), type -> UTF8String.fromString(type.getLabel()));
@@ -39,7 +41,7 @@ record FeedReaderFactory(TableFiles table, Schema schema, StructType readSchema)
             .filter(column -> names.contains(column.name()))
             .toList();
     ChangeCursor cursor =
-        new ChangeCursor(table.createReader(), columns, ((FeedTask) task).splits().iterator());
+        new ChangeCursor(table.createReader(), new FeedColumns(columns, keyColumns), ((FeedTask) task).splits().iterator());
     InternalRow row = new SpecificInternalRow(readSchema);
     int typeOrdinal = names.indexOf(ChangeFeed.CHANGE_TYPE_COLUMN);
     int versionOrdinal = names.indexOf(ChangeFeed.COMMIT_VERSION_COLUMN);

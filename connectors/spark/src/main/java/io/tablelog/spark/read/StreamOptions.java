@@ -76,7 +76,7 @@ final class StreamOptions {
               FeedTable.DISABLED_OPTION));
   private static final OptionSet FEED_OPTIONS =
       OPTIONS
-          .withOptions(List.of(FeedTable.OPTION))
+          .withOptions(List.of(FeedTable.OPTION, FeedTable.PREIMAGES))
           .withRemedy(
               "a stream of the change feed reads every commit",
               SKIP_CHANGE_COMMITS.name(),

@@ -2,14 +2,16 @@ package io.tablelog.jobs.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import io.tablelog.core.schema.Field;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.Transfers;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -19,35 +21,52 @@ import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the rows of many splits in order. It opens later splits concurrently, because a small
- * commit otherwise costs two to four sequential requests. Not thread-safe. It holds nothing that
- * must be closed.
+ * Reads the rows of many splits in order, one of the {@link SplitGroups} at a time. It opens later
+ * groups concurrently, because a small commit otherwise costs two to four sequential requests. Not
+ * thread-safe. It holds nothing that must be closed.
  */
 public final class ChangeCursor {
-  private static final int MAX_PREFETCHED_SPLIT_COUNT = 32;
+  private static final int MAX_PREFETCHED_GROUP_COUNT = 32;
   private static final Executor EXECUTOR =
       Executors.newCachedThreadPool(
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("tablelog-feed-%d").build());
 
   private final TableReader tableReader;
-  private final List<Field> columns;
-  private final PeekingIterator<ChangeSplit> splits;
-  private final Deque<PendingSplit> pendingSplits = new ArrayDeque<>();
+  private final FeedColumns columns;
+  private final long maxSharedByteCount;
+  private final PeekingIterator<List<ChangeSplit>> groups;
+  private final Deque<PendingGroup> pendingGroups = new ArrayDeque<>();
   private long pendingCost;
+  private Iterator<OpenedSplit> openedSplits = Collections.emptyIterator();
   private @Nullable ChangeSplit split;
   private @Nullable ChangeSplitReader reader;
   private @Nullable RowBatch batch;
   private int rowIndex;
 
-  private record OpenedSplit(ChangeSplitReader reader, @Nullable RowBatch firstBatch) {}
+  private record OpenedSplit(
+      ChangeSplit split, ChangeSplitReader reader, @Nullable RowBatch firstBatch) {
+    OpenedSplit(ChangeSplit split, ChangeSplitReader reader) {
+      this(split, reader, reader.readBatch());
+    }
+  }
 
-  private record PendingSplit(
-      ChangeSplit split, long cost, CompletableFuture<OpenedSplit> result) {}
+  private record PendingGroup(
+      ChangeSplit firstSplit, long cost, CompletableFuture<Iterator<OpenedSplit>> result) {}
 
-  public ChangeCursor(TableReader tableReader, List<Field> columns, Iterator<ChangeSplit> splits) {
+  public ChangeCursor(TableReader tableReader, FeedColumns columns, Iterator<ChangeSplit> splits) {
+    this(tableReader, columns, splits, SharedRows.MAX_BYTE_COUNT);
+  }
+
+  @VisibleForTesting
+  public ChangeCursor(
+      TableReader tableReader,
+      FeedColumns columns,
+      Iterator<ChangeSplit> splits,
+      long maxSharedByteCount) {
     this.tableReader = tableReader;
     this.columns = columns;
-    this.splits = Iterators.peekingIterator(splits);
+    this.maxSharedByteCount = maxSharedByteCount;
+    this.groups = Iterators.peekingIterator(new SplitGroups(splits));
   }
 
   /** Moves to the next row, or returns false after the last. It blocks. */
@@ -58,21 +77,18 @@ public final class ChangeCursor {
     }
     while (batch == null) {
       reader = null;
-      prefetchSplits();
-      PendingSplit next = pendingSplits.poll();
-      if (next == null) {
+      if (!openedSplits.hasNext() && !advanceGroup()) {
         return false;
       }
-      pendingCost -= next.cost();
-      split = next.split();
-      OpenedSplit opened = Transfers.awaitResult(next.result());
+      OpenedSplit opened = openedSplits.next();
+      split = opened.split();
       reader = opened.reader();
       batch = opened.firstBatch();
     }
     return true;
   }
 
-  /** Returns the split of the current row, or the one whose read has failed. */
+  /** Returns the split of the current row. After a failed read, no earlier split has failed. */
   public ChangeSplit getSplit() {
     return requireNonNull(split);
   }
@@ -90,24 +106,60 @@ public final class ChangeCursor {
     return requireNonNull(reader).getChangeType(rowIndex);
   }
 
-  /** The open splits together need no more memory than one of the target cost. */
-  private void prefetchSplits() {
-    while (pendingSplits.size() < MAX_PREFETCHED_SPLIT_COUNT && splits.hasNext()) {
-      ChangeSplit next = requireNonNull(splits.peek());
-      long cost = ChangeFeed.estimateCost(next);
-      if (!pendingSplits.isEmpty() && pendingCost + cost > ChangeFeed.TARGET_SPLIT_COST) {
+  private boolean advanceGroup() {
+    openedSplits = Collections.emptyIterator();
+    prefetchGroups();
+    PendingGroup next = pendingGroups.poll();
+    if (next == null) {
+      return false;
+    }
+    pendingCost -= next.cost();
+    split = next.firstSplit();
+    openedSplits = Transfers.awaitResult(next.result());
+    return true;
+  }
+
+  /** The open groups together need no more memory than one of the target cost. */
+  private void prefetchGroups() {
+    while (pendingGroups.size() < MAX_PREFETCHED_GROUP_COUNT && groups.hasNext()) {
+      List<ChangeSplit> next = requireNonNull(groups.peek());
+      // Only the decoding of a shared group shows its size.
+      long cost =
+          SplitGroups.isShared(next)
+              ? ChangeFeed.TARGET_SPLIT_COST
+              : ChangeFeed.estimateCost(next.get(0));
+      if (!pendingGroups.isEmpty() && pendingCost + cost > ChangeFeed.TARGET_SPLIT_COST) {
         return;
       }
-      splits.next();
+      groups.next();
       pendingCost += cost;
-      pendingSplits.add(
-          new PendingSplit(
-              next, cost, CompletableFuture.supplyAsync(() -> openSplit(next), EXECUTOR)));
+      pendingGroups.add(
+          new PendingGroup(
+              next.get(0),
+              cost,
+              CompletableFuture.supplyAsync(
+                  () -> SplitGroups.isShared(next) ? openShared(next) : openAlone(next.get(0)),
+                  EXECUTOR)));
     }
   }
 
-  private OpenedSplit openSplit(ChangeSplit next) {
-    ChangeSplitReader opened = new ChangeSplitReader(tableReader, columns, next);
-    return new OpenedSplit(opened, opened.readBatch());
+  private Iterator<OpenedSplit> openAlone(ChangeSplit next) {
+    return Iterators.singletonIterator(
+        new OpenedSplit(next, new ChangeSplitReader(tableReader, columns, next)));
+  }
+
+  /** Reads the halves of a group one after another if its decoded rows are too large. */
+  private Iterator<OpenedSplit> openShared(List<ChangeSplit> group) {
+    SharedRows rows = SharedRows.loadRows(tableReader, columns, group, maxSharedByteCount);
+    if (rows != null) {
+      return Iterators.transform(
+          group.iterator(),
+          next -> new OpenedSplit(next, new ChangeSplitReader(rows, columns, next)));
+    } else if (group.size() == 1) {
+      return openAlone(group.get(0));
+    }
+    return Iterators.concat(
+        Iterators.transform(
+            Lists.partition(group, (group.size() + 1) / 2).iterator(), this::openShared));
   }
 }

@@ -78,9 +78,11 @@ public final class ChangeFeed {
 
   /** Returns the columns as nullable, since a row may be older than a column or its constraint. */
   public static List<Field> listDataColumns(Schema schema) {
-    return schema.getFields().stream()
-        .map(field -> new Field(field.id(), field.name(), field.type(), /* nullable= */ true))
-        .toList();
+    return schema.getFields().stream().map(ChangeFeed::toNullable).toList();
+  }
+
+  static Field toNullable(Field field) {
+    return new Field(field.id(), field.name(), field.type(), /* nullable= */ true);
   }
 
   /** Throws if one of {@code columns} has the name of a column that the feed adds. */
@@ -95,9 +97,13 @@ public final class ChangeFeed {
 
   /** Returns the work of reading {@code rows}, as a number of bytes. */
   public static long estimateCost(FileRows rows) {
+    return FILE_COST + estimateRowCost(rows);
+  }
+
+  /** Returns the part of {@link #estimateCost} that the rows themselves cause. */
+  static long estimateRowCost(FileRows rows) {
     DataFile file = rows.file();
-    return FILE_COST
-        + rows.maxRowCount() * (ROW_COST + file.getByteCount() / file.getPhysicalRowCount());
+    return rows.maxRowCount() * (ROW_COST + file.getByteCount() / file.getPhysicalRowCount());
   }
 
   /** Returns the work of reading {@code split}, as a number of bytes. */
@@ -105,6 +111,16 @@ public final class ChangeFeed {
     return split.files().stream().mapToLong(ChangeFeed::estimateCost).sum()
         + split.counterparts().size() * FILE_COST
         + FileRows.sumRowCounts(split.counterparts()) * ROW_COST;
+  }
+
+  /** Returns the work of reading one of the {@link SplitGroups}, which opens each file once. */
+  public static long estimateCost(List<ChangeSplit> group) {
+    if (!SplitGroups.isShared(group)) {
+      return estimateCost(group.get(0));
+    }
+    List<FileRows> files = group.stream().flatMap(split -> split.files().stream()).toList();
+    return files.stream().map(rows -> rows.file().getPhysicalPath()).distinct().count() * FILE_COST
+        + files.stream().mapToLong(ChangeFeed::estimateRowCost).sum();
   }
 
   private static List<ChangeSplit> planCommit(

@@ -21,19 +21,27 @@ public final class ChangedRows implements Iterable<ChangedRow> {
   private final Table table;
   private final Iterable<ChangeSplit> splits;
   private final TableReader reader;
-  private final List<Field> columns;
+  private final FeedColumns columns;
 
   /** Takes the range of {@link ChangeFeed#planSplits}. */
-  public ChangedRows(Table table, FileStores stores, long afterVersion, long throughVersion) {
+  public ChangedRows(
+      Table table,
+      FileStores stores,
+      long afterVersion,
+      long throughVersion,
+      boolean hasPreimages) {
     this.table = table;
     splits = ChangeFeed.planSplits(table, afterVersion, throughVersion);
     TableDefinition definition = table.getSnapshotAt(throughVersion).getDefinition();
     reader = new TableReader(definition, table.getObjectStore(), stores);
-    columns = ChangeFeed.listDataColumns(definition.getSchema());
+    columns =
+        new FeedColumns(
+            ChangeFeed.listDataColumns(definition.getSchema()),
+            hasPreimages ? List.of() : FeedColumns.getKeyColumns(table.getName(), definition));
   }
 
   public List<Field> getColumns() {
-    return columns;
+    return columns.columns();
   }
 
   @Override
@@ -50,7 +58,7 @@ public final class ChangedRows implements Iterable<ChangedRow> {
             cursor.getSplit().version(),
             cursor.getSplit().timestamp(),
             RowMaps.exportRow(
-                columns, Arrays.asList(cursor.getBatch().getRow(cursor.getRowIndex()))));
+                getColumns(), Arrays.asList(cursor.getBatch().getRow(cursor.getRowIndex()))));
       }
     };
   }

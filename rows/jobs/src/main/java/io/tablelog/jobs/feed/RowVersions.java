@@ -3,12 +3,6 @@ package io.tablelog.jobs.feed;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import io.tablelog.parquet.batch.LongVector;
-import io.tablelog.parquet.batch.RowBatch;
-import io.tablelog.parquet.format.RowLineage;
-import io.tablelog.parquet.read.TableReader;
-import java.util.List;
-
 /**
  * A map from a row id to the version of the row's last update. It is a hash table, with open
  * addressing, whose entry holds all ids of a page of 64 that have the version of the page's first
@@ -22,9 +16,6 @@ final class RowVersions {
   private static final int PAGE_BIT_COUNT = 6;
   private static final int INITIAL_SLOT_COUNT = 1024;
 
-  /** Up to this many counterparts are indexed in full, which saves a pass over the split's rows. */
-  private static final long MAX_UNFILTERED_ROW_COUNT = 1 << 18;
-
   private final long maxRowCount;
   private long[] keys = new long[INITIAL_SLOT_COUNT];
 
@@ -34,10 +25,6 @@ final class RowVersions {
   private long[] versions = new long[INITIAL_SLOT_COUNT];
   private int entryCount;
 
-  private interface LineageConsumer {
-    void acceptRow(long rowId, long version);
-  }
-
   RowVersions(long maxRowCount) {
     checkArgument(
         maxRowCount <= MAX_ROW_COUNT,
@@ -45,27 +32,6 @@ final class RowVersions {
         maxRowCount,
         MAX_ROW_COUNT);
     this.maxRowCount = maxRowCount;
-  }
-
-  /** Indexes at least those counterparts of {@code split} that share an id with one of its rows. */
-  static RowVersions loadCounterparts(TableReader reader, ChangeSplit split) {
-    long splitRowCount = FileRows.sumRowCounts(split.files());
-    long counterpartCount = FileRows.sumRowCounts(split.counterparts());
-    boolean indexesAll = counterpartCount <= Math.max(2 * splitRowCount, MAX_UNFILTERED_ROW_COUNT);
-    RowVersions splitRows = new RowVersions(splitRowCount);
-    if (!indexesAll) {
-      readLineage(reader, split.files(), (rowId, version) -> splitRows.putVersion(rowId, 0));
-    }
-    RowVersions index = new RowVersions(indexesAll ? counterpartCount : splitRowCount);
-    readLineage(
-        reader,
-        split.counterparts(),
-        (rowId, version) -> {
-          if (indexesAll || splitRows.findVersion(rowId) != ABSENT) {
-            index.putVersion(rowId, version);
-          }
-        });
-    return index;
   }
 
   long findVersion(long rowId) {
@@ -121,20 +87,5 @@ final class RowVersions {
       slot = slot + 1 == keys.length ? 0 : slot + 1;
     }
     return slot;
-  }
-
-  /** Omits rows without lineage, which a table has until its upgrade to format version 2 ends. */
-  private static void readLineage(
-      TableReader reader, List<FileRows> files, LineageConsumer consumer) {
-    FileRowsReader rows = new FileRowsReader(reader, files, RowLineage.appendColumns(List.of()));
-    for (RowBatch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
-      LongVector ids = (LongVector) batch.getColumn(0);
-      LongVector versions = (LongVector) batch.getColumn(1);
-      for (int index = 0; index < batch.getRowCount(); index++) {
-        if (!ids.isNull(index) && !versions.isNull(index)) {
-          consumer.acceptRow(ids.getLong(index), versions.getLong(index));
-        }
-      }
-    }
   }
 }

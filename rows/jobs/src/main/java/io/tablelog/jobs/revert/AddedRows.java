@@ -6,6 +6,7 @@ import io.tablelog.core.file.Partition;
 import io.tablelog.core.schema.Field;
 import io.tablelog.jobs.feed.ChangeCursor;
 import io.tablelog.jobs.feed.ChangeSplit;
+import io.tablelog.jobs.feed.FeedColumns;
 import io.tablelog.parquet.batch.LongVector;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.format.RowLineage;
@@ -43,7 +44,8 @@ final class AddedRows {
     splits.stream()
         .flatMap(split -> split.files().stream())
         .forEach(rows -> candidatesByPath.put(rows.file().getPhysicalPath(), rows.file()));
-    for (ChangeCursor rows = new ChangeCursor(reader, LINEAGE, splits.iterator());
+    for (ChangeCursor rows =
+            new ChangeCursor(reader, FeedColumns.withPreimages(LINEAGE), splits.iterator());
         rows.advanceRow();
         rowCount++) {
       idsByUpdateVersion

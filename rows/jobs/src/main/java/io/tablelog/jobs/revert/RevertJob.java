@@ -27,6 +27,7 @@ import io.tablelog.jobs.feed.ChangeFeed;
 import io.tablelog.jobs.feed.ChangeSplit;
 import io.tablelog.jobs.feed.ChangeSplitReader;
 import io.tablelog.jobs.feed.ChangeType;
+import io.tablelog.jobs.feed.FeedColumns;
 import io.tablelog.jobs.rewrite.ContendedCommit;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.parquet.batch.RowBatch;
@@ -185,7 +186,8 @@ public final class RevertJob extends TableJob {
             transaction.getFileAllocator()::allocatePath,
             options)) {
       for (ChangeSplit split : splits) {
-        ChangeSplitReader rows = new ChangeSplitReader(reader, columns, split);
+        ChangeSplitReader rows =
+            new ChangeSplitReader(reader, FeedColumns.withPreimages(columns), split);
         for (RowBatch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
           if (definition.findPrimaryKey().isPresent() && hasDelete(rows, batch)) {
             throw RevertRules.createKeyError(version);

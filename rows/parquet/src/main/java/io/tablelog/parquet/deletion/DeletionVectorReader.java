@@ -15,8 +15,10 @@ import io.tablelog.storage.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -53,21 +55,19 @@ public final class DeletionVectorReader {
     List<List<DeletionVector.Part>> vectors =
         files.stream().map(DataFile::listVectorParts).toList();
     Map<DeletionVector.Part, RoaringBitmap> bitmaps = new ConcurrentHashMap<>();
-    Map<String, List<DeletionVector.Part>> unreadByPath = new LinkedHashMap<>();
+    Set<DeletionVector.Part> unreadParts = new LinkedHashSet<>();
     for (int index = 0; index < files.size(); index++) {
       for (DeletedPositions known : getKnown.apply(files.get(index))) {
         Streams.forEachPair(known.parts().stream(), known.bitmaps().stream(), bitmaps::put);
       }
       for (DeletionVector.Part part : vectors.get(index)) {
         if (!bitmaps.containsKey(part)) {
-          unreadByPath.computeIfAbsent(part.path(), path -> new ArrayList<>()).add(part);
+          unreadParts.add(part);
         }
       }
     }
-    return Futures.mapConcurrently(
-            List.copyOf(unreadByPath.entrySet()),
-            OBJECT_CONCURRENCY,
-            object -> readObject(object.getKey(), object.getValue(), bitmaps))
+    return readParts(unreadParts)
+        .thenAccept(bitmaps::putAll)
         .thenApply(
             unused ->
                 vectors.stream()
@@ -75,6 +75,21 @@ public final class DeletionVectorReader {
                         parts ->
                             new DeletedPositions(parts, parts.stream().map(bitmaps::get).toList()))
                     .toList());
+  }
+
+  /** Returns the positions of each of {@code parts}. Close parts of one object share a request. */
+  public CompletableFuture<Map<DeletionVector.Part, RoaringBitmap>> readParts(
+      Set<DeletionVector.Part> parts) {
+    Map<String, List<DeletionVector.Part>> partsByPath = new LinkedHashMap<>();
+    for (DeletionVector.Part part : parts) {
+      partsByPath.computeIfAbsent(part.path(), path -> new ArrayList<>()).add(part);
+    }
+    Map<DeletionVector.Part, RoaringBitmap> bitmaps = new ConcurrentHashMap<>();
+    return Futures.mapConcurrently(
+            List.copyOf(partsByPath.entrySet()),
+            OBJECT_CONCURRENCY,
+            object -> readObject(object.getKey(), object.getValue(), bitmaps))
+        .thenApply(unused -> bitmaps);
   }
 
   private static RoaringBitmap mergeParts(DeletedPositions positions) {
