@@ -1,9 +1,9 @@
 package io.tablelog.spark.read;
 
-import io.tablelog.core.schema.Field;
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.Snapshot;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.schema.Field;
 import io.tablelog.jobs.feed.ChangeFeed;
 import io.tablelog.jobs.feed.StoredNames;
 import io.tablelog.spark.session.TableVersion;
@@ -55,6 +55,7 @@ record FeedContent(TableVersion plannedVersion, List<Field> keyColumns) implemen
     return new FeedReaderFactory(
         plannedVersion.withSnapshot(context.head()).getFiles(),
         plannedVersion.getSchema(),
-        context.readSchema(), keyColumns);
+        context.readSchema(),
+        keyColumns);
   }
 }

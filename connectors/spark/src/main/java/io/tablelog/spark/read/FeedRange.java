@@ -28,7 +28,8 @@ record FeedRange(Table table, long afterVersion, Snapshot end, boolean endsAtHea
   private static final OptionSet OPTIONS =
       OptionSet.of(
               "change feed option",
-              FeedTable.OPTION, FeedTable.PREIMAGES,
+              FeedTable.OPTION,
+              FeedTable.PREIMAGES,
               STARTING_VERSION,
               ENDING_VERSION,
               STARTING_TIMESTAMP,

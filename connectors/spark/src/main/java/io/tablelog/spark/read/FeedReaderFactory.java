@@ -1,12 +1,12 @@
 package io.tablelog.spark.read;
 
-import io.tablelog.jobs.feed.FeedColumns;
 import com.google.common.collect.Maps;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.jobs.feed.ChangeCursor;
 import io.tablelog.jobs.feed.ChangeFeed;
 import io.tablelog.jobs.feed.ChangeType;
+import io.tablelog.jobs.feed.FeedColumns;
 import io.tablelog.spark.convert.BatchValues;
 import io.tablelog.spark.session.TableFiles;
 import java.util.EnumSet;
@@ -28,7 +28,8 @@ import org.apache.spark.unsafe.types.UTF8String;
  *     adds
  * @param keyColumns as in {@link FeedColumns}
  */
-record FeedReaderFactory(TableFiles table, Schema schema, StructType readSchema, List<Field> keyColumns)
+record FeedReaderFactory(
+    TableFiles table, Schema schema, StructType readSchema, List<Field> keyColumns)
     implements PartitionReaderFactory {
   private static final Map<ChangeType, UTF8String> LABELS =
       Maps.toMap(EnumSet.allOf(ChangeType.class), type -> UTF8String.fromString(type.getLabel()));
@@ -41,7 +42,10 @@ record FeedReaderFactory(TableFiles table, Schema schema, StructType readSchema,
             .filter(column -> names.contains(column.name()))
             .toList();
     ChangeCursor cursor =
-        new ChangeCursor(table.createReader(), new FeedColumns(columns, keyColumns), ((FeedTask) task).splits().iterator());
+        new ChangeCursor(
+            table.createReader(),
+            new FeedColumns(columns, keyColumns),
+            ((FeedTask) task).splits().iterator());
     InternalRow row = new SpecificInternalRow(readSchema);
     int typeOrdinal = names.indexOf(ChangeFeed.CHANGE_TYPE_COLUMN);
     int versionOrdinal = names.indexOf(ChangeFeed.COMMIT_VERSION_COLUMN);

@@ -10,6 +10,7 @@ import io.tablelog.client.Snapshot;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.jobs.feed.ChangeFeed;
+import io.tablelog.jobs.feed.FeedColumns;
 import io.tablelog.spark.convert.Expressions;
 import io.tablelog.spark.convert.SparkSchemas;
 import io.tablelog.spark.option.OptionSpec;
@@ -43,6 +44,8 @@ import scala.Option;
 public final class FeedTable implements SupportsRead {
   static final OptionSpec<Boolean> OPTION =
       OptionSpec.ofBoolean("readChangeFeed").withAliases("readChangeData");
+
+  static final OptionSpec<Boolean> PREIMAGES = OptionSpec.ofBoolean("preimages");
 
   /** The option of a read that has not been replaced with a feed, as happens after ADD JAR. */
   static final OptionSpec<String> DISABLED_OPTION =
@@ -239,7 +242,8 @@ public final class FeedTable implements SupportsRead {
 
     @Override
     public PartitionReaderFactory createReaderFactory() {
-      return new FeedReaderFactory(version.getFiles(), version.getSchema(), readSchema);
+      return new FeedReaderFactory(
+          version.getFiles(), version.getSchema(), readSchema, listKeyColumns());
     }
 
     @Override
@@ -247,7 +251,20 @@ public final class FeedTable implements SupportsRead {
       return callInterruptibly(
           () ->
               new TableStream(
-                  version, StreamOptions.parseForFeed(options), new FeedContent(version)));
+                  version,
+                  StreamOptions.parseForFeed(options),
+                  new FeedContent(version, listKeyColumns())));
+    }
+
+    /** The parser of the range's or the stream's options refuses a value that is no boolean. */
+    private List<Field> listKeyColumns() {
+      return options.entrySet().stream()
+              .anyMatch(
+                  entry ->
+                      PREIMAGES.matchesKey(entry.getKey())
+                          && "false".equalsIgnoreCase(entry.getValue()))
+          ? FeedColumns.getKeyColumns(version.table().getName(), version.snapshot().getDefinition())
+          : List.of();
     }
   }
 }

@@ -1,9 +1,9 @@
 package io.tablelog.spark.read;
 
-import io.tablelog.jobs.feed.SplitGroups;
 import com.google.common.collect.Lists;
 import io.tablelog.jobs.feed.ChangeFeed;
 import io.tablelog.jobs.feed.ChangeSplit;
+import io.tablelog.jobs.feed.SplitGroups;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.spark.sql.SparkSession;
@@ -25,7 +25,9 @@ record FeedTask(List<ChangeSplit> splits) implements InputPartition {
     for (int index = 0; index < groups.size(); index++) {
       cost += ChangeFeed.estimateCost(groups.get(index));
       if (cost >= taskCost || index == groups.size() - 1) {
-        tasks.add(new FeedTask(groups.subList(startIndex, index + 1).stream().flatMap(List::stream).toList()));
+        tasks.add(
+            new FeedTask(
+                groups.subList(startIndex, index + 1).stream().flatMap(List::stream).toList()));
         startIndex = index + 1;
         cost = 0;
       }
