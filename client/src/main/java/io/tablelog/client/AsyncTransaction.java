@@ -27,6 +27,7 @@ import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.RowCounts;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.AlterTable;
 import io.tablelog.core.format.DataChange;
@@ -240,6 +241,10 @@ public final class AsyncTransaction {
       commit.checkModifiable();
       definitionCheck = check;
     }
+  }
+
+  public void setRowCounts(RowCounts counts) {
+    commit.setRowCounts(counts);
   }
 
   public void setOperation(String operation) {

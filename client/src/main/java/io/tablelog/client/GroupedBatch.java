@@ -1,8 +1,10 @@
 package io.tablelog.client;
 
 import io.tablelog.client.internal.Internal;
+import io.tablelog.core.file.RowCounts;
 import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.format.Predecessor;
+import io.tablelog.core.log.RowCountsCodec;
 import io.tablelog.core.schema.Utf8Text;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +37,7 @@ public final class GroupedBatch {
   @Internal
   public static GroupedBatch fromProto(GroupMember member) {
     var unused = BatchId.fromMember(member);
-    return new GroupedBatch(member.toBuilder().clearAppendedRowCount());
+    return new GroupedBatch(member.toBuilder().clearAppendedRowCount().clearRowCounts());
   }
 
   /** Commits only after {@code predecessor}, which may be an earlier member of the group. */
@@ -93,6 +95,11 @@ public final class GroupedBatch {
   /** Records the rows of a combined append, which the history shows. */
   public GroupedBatch withAppendedRowCount(long rowCount) {
     return new GroupedBatch(proto.toBuilder().setAppendedRowCount(rowCount));
+  }
+
+  /** Records the rows that a change batch changes, which the history shows. */
+  public GroupedBatch withRowCounts(RowCounts counts) {
+    return new GroupedBatch(proto.toBuilder().setRowCounts(RowCountsCodec.encodeCounts(counts)));
   }
 
   public BatchId getBatch() {

@@ -1,9 +1,11 @@
 package io.tablelog.client;
 
 import io.tablelog.client.internal.Internal;
+import io.tablelog.core.file.RowCounts;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.format.TableDefinitionProto;
+import io.tablelog.core.log.RowCountsCodec;
 import io.tablelog.core.message.TimestampedEntry;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableDefinitionCodec;
@@ -24,6 +26,8 @@ import java.util.stream.Stream;
  * @param definition the new definition, for {@link Kind#CREATE} and {@link Kind#ALTER}
  * @param members the batches that were committed together in this version, in the order of their
  *     application; empty unless the commit is such a group
+ * @param rowCounts empty if the commit removed rows without counting them, as restores, reverts,
+ *     transactions on files and releases before 0.3.0 do
  */
 public record HistoryEntry(
     long version,
@@ -36,9 +40,24 @@ public record HistoryEntry(
     FileTotals added,
     FileTotals removed,
     Optional<TableDefinition> definition,
-    List<Member> members) {
-  /** One batch of a group. The commit's own principal has vouched for {@code principal}. */
-  public record Member(BatchId batch, String operation, String principal, long appendedRowCount) {
+    List<Member> members,
+    Optional<RowCounts> rowCounts) {
+  /**
+   * One batch of a group. The commit's own principal has vouched for {@code principal}.
+   *
+   * @param rowCounts the rows that a change batch changed
+   */
+  public record Member(
+      BatchId batch,
+      String operation,
+      String principal,
+      long appendedRowCount,
+      Optional<RowCounts> rowCounts) {
+    /** Describes a batch without row counts. */
+    public Member(BatchId batch, String operation, String principal, long appendedRowCount) {
+      this(batch, operation, principal, appendedRowCount, Optional.empty());
+    }
+
     /** Describes a batch that is not an append. */
     public Member(BatchId batch, String operation, String principal) {
       this(batch, operation, principal, 0);
@@ -83,8 +102,10 @@ public record HistoryEntry(
                         BatchId.fromMember(member),
                         member.getOperation(),
                         member.getPrincipal(),
-                        member.getAppendedRowCount()))
-            .toList());
+                        member.getAppendedRowCount(),
+                        RowCountsCodec.findCounts(member)))
+            .toList(),
+        RowCountsCodec.findCounts(entry));
   }
 
   /**

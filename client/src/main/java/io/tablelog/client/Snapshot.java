@@ -201,6 +201,12 @@ public final class Snapshot {
     return description.getFormat();
   }
 
+  /** Returns this version, with scans that its transaction does not record as reads. */
+  @Internal
+  public Snapshot withoutRecordedReads() {
+    return withScanListener(predicate -> {});
+  }
+
   Snapshot withScanListener(Consumer<BoundPredicate> listener) {
     return new Snapshot(session, description, definition, statistics, listener, totalsCheck);
   }

@@ -4,6 +4,7 @@ import io.tablelog.client.internal.support.Blocking;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
+import io.tablelog.core.file.RowCounts;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import java.time.Duration;
@@ -224,6 +225,11 @@ public final class Transaction implements TableWrite {
   @Override
   public void setDefinitionCheck(DefinitionCheck check) {
     transaction.setDefinitionCheck(check);
+  }
+
+  /** Records the rows that the commit changes, which the history shows. */
+  public void setRowCounts(RowCounts counts) {
+    transaction.setRowCounts(counts);
   }
 
   @Override

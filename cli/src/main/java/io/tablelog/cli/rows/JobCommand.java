@@ -1,9 +1,13 @@
 package io.tablelog.cli.rows;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.tablelog.cli.table.BatchOptions;
+import io.tablelog.cli.table.RowCountsView;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.FileTotals;
 import io.tablelog.client.Table;
+import io.tablelog.core.file.RowCounts;
 import io.tablelog.data.DataEngine;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
@@ -54,17 +58,46 @@ abstract class JobCommand extends EngineCommand {
           .printMessage(
               "warning: a restore undid this batch; " + describeUndoneRemedy(result.version()));
     }
-    String removed =
-        result.removed().fileCount() == 0 ? "" : ", removed " + formatTotals(result.removed());
+    long ignoredRowCount = result.rowCounts().map(RowCounts::ignoredRowCount).orElse(0L);
+    if (ignoredRowCount > 0) {
+      getConsole()
+          .printMessage(
+              "warning: changes were ignored, wholly or in a sequence group, because the table has newer values: ignored_row_count="
+                  + ignoredRowCount);
+    }
     printResult(
-        result,
+        new ResultView(
+            result.version(),
+            result.duplicate(),
+            result.undone(),
+            result.added(),
+            result.removed(),
+            result.roundCount(),
+            RowCountsView.describeCounts(result.rowCounts())),
         result.duplicate()
             ? "Already committed as version " + result.version() + "; nothing changed."
-            : "Committed version "
-                + result.version()
-                + ": added "
-                + formatTotals(result.added())
-                + removed
-                + ".");
+            : "Committed version " + result.version() + formatChanges(result) + ".");
   }
+
+  private String formatChanges(JobResult result) {
+    RowCounts counts = result.rowCounts().orElse(null);
+    if (counts == null) {
+      return "";
+    }
+    return result.removed().fileCount() == 0
+            && counts.equals(RowCounts.ofInserts(result.added().rowCount()))
+        ? ": added " + formatTotals(result.added())
+        : ": inserted %s, updated %s and deleted %s rows"
+            .formatted(
+                counts.insertedRowCount(), counts.updatedRowCount(), counts.deletedRowCount());
+  }
+
+  private record ResultView(
+      long version,
+      boolean duplicate,
+      boolean undone,
+      FileTotals added,
+      FileTotals removed,
+      int roundCount,
+      @JsonUnwrapped RowCountsView rowCounts) {}
 }

@@ -1,6 +1,7 @@
 package io.tablelog.cli.table;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.FileTotals;
 import io.tablelog.client.HistoryEntry;
@@ -24,6 +25,7 @@ record CommitView(
     @Nullable String principal,
     FileTotals added,
     FileTotals removed,
+    @JsonUnwrapped RowCountsView rowCounts,
     @Nullable String schema,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<MemberView> members) {
   static final List<String> HEADER =
@@ -35,8 +37,10 @@ record CommitView(
           "batch",
           "+files",
           "-files",
-          "+rows",
-          "-rows",
+          "inserted",
+          "updated",
+          "deleted",
+          "ignored",
           "principal");
 
   static CommitView describeEntry(HistoryEntry entry) {
@@ -54,6 +58,7 @@ record CommitView(
         entry.principal().isEmpty() ? null : entry.principal(),
         entry.added(),
         entry.removed(),
+        RowCountsView.describeCounts(entry.rowCounts()),
         entry.definition().map(definition -> definition.getSchema().toString()).orElse(null),
         entry.members().stream().map(MemberView::describeMember).toList());
   }
@@ -79,8 +84,10 @@ record CommitView(
             : replaceNull(named.isEmpty() ? batch : named.get(0).batch()),
         added.fileCount(),
         removed.fileCount(),
-        added.rowCount(),
-        removed.rowCount(),
+        replaceNull(rowCounts.insertedRowCount()),
+        replaceNull(rowCounts.updatedRowCount()),
+        replaceNull(rowCounts.deletedRowCount()),
+        replaceNull(rowCounts.ignoredRowCount()),
         joinValues(shown, MemberView::principal, principal));
   }
 

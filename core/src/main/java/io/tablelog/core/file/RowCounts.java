@@ -12,6 +12,10 @@ public record RowCounts(
     implements Serializable {
   public static final RowCounts ZERO = new RowCounts(0, 0, 0, 0);
 
+  public static RowCounts ofInserts(long rowCount) {
+    return new RowCounts(rowCount, 0, 0, 0);
+  }
+
   public RowCounts addCounts(RowCounts other) {
     return new RowCounts(
         insertedRowCount + other.insertedRowCount,

@@ -22,6 +22,7 @@ final class KeyedModel {
 
   private final List<Row> rows = new ArrayList<>();
   private final Map<MarkerKey, Long> markers = new HashMap<>();
+  private int ignoredCount;
 
   KeyedModel copyModel() {
     KeyedModel copy = new KeyedModel();
@@ -43,12 +44,37 @@ final class KeyedModel {
     markers.keySet().removeIf(marker -> !marker.key().equals(key));
   }
 
+  void clearMarkers() {
+    markers.clear();
+  }
+
+  /** Applies a statement that deletes the rows which {@code remaining} lacks. */
+  void deleteRows(PrimaryKey key, List<Row> remaining) {
+    Map<MarkerKey, Long> newMarkers = new HashMap<>();
+    rows.stream()
+        .filter(row -> !remaining.contains(row))
+        .forEach(
+            row ->
+                newMarkers.merge(
+                    new MarkerKey(key, key.fieldIds().stream().map(row.values()::get).toList()),
+                    Long.parseLong(row.values().getOrDefault(key.sequenceFieldId(), "-1")),
+                    Math::max));
+    markers.putAll(newMarkers);
+    setRows(remaining);
+  }
+
+  /** Returns the changes that the last {@link #applyChanges} ignored. */
+  int getIgnoredCount() {
+    return ignoredCount;
+  }
+
   /** Returns false if a change inserts a row without the column {@code requiredFieldId}. */
   boolean applyChanges(PrimaryKey key, List<KeyChange> changes, int requiredFieldId) {
     Function<Map<Integer, String>, List<String>> getKey =
         values -> key.fieldIds().stream().map(values::get).toList();
     ToLongFunction<Map<Integer, String>> getSequence =
         values -> Long.parseLong(values.getOrDefault(key.sequenceFieldId(), "-1"));
+    ignoredCount = 0;
     for (KeyChange change : changes) {
       MarkerKey markerKey = new MarkerKey(key, getKey.apply(change.values()));
       long sequence = getSequence.applyAsLong(change.values());
@@ -62,8 +88,11 @@ final class KeyedModel {
                   Comparator.<Row>comparingLong(row -> getSequence.applyAsLong(row.values()))
                       .thenComparing(Row::rowId))
               .orElse(new Row(null, Map.of()));
-      if (sequence < getSequence.applyAsLong(old.values())
-          || sequence < markers.getOrDefault(markerKey, -1L)) {
+      if (sequence
+          < (matches.isEmpty()
+              ? markers.getOrDefault(markerKey, -1L)
+              : getSequence.applyAsLong(old.values()))) {
+        ignoredCount++;
         continue;
       }
       rows.removeAll(matches);

@@ -21,6 +21,7 @@ import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.MarkerFiles;
+import io.tablelog.core.file.RowCounts;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimaryKey;
 import io.tablelog.core.schema.PrimitiveType;
@@ -215,8 +216,13 @@ final class KeyedModelTest extends WarehouseTest {
         table.readHistory(
             history.isEmpty() ? 0 : history.lastKey(), table.getSnapshot().getVersion())) {
       for (var member : entry.members()) {
+        int oldRowCount = model.getRows().size();
         assertThat(model.applyChanges(key, newBatches.remove(member.batch()).changes(), LABEL_ID))
             .isTrue();
+        RowCounts counts = member.rowCounts().orElseThrow();
+        assertThat(counts.ignoredRowCount()).isEqualTo(model.getIgnoredCount());
+        assertThat(counts.insertedRowCount() - counts.deletedRowCount())
+            .isEqualTo(model.getRows().size() - oldRowCount);
       }
       checkVersion(entry.version());
       explainRejections.run();
@@ -226,13 +232,18 @@ final class KeyedModelTest extends WarehouseTest {
   }
 
   private void runOtherJob() throws Exception {
-    switch (random.nextInt(18)) {
+    switch (random.nextInt(23)) {
       case 0, 1 -> commitStatement(engine.appendRows(table, createRows(8)));
       case 2 -> commitStatement(engine.mergeRows(table, createRows(1), List.of("id")));
-      case 3 ->
+      case 3, 18, 19 -> deleteRows(chooseElement(List.of("id < 4", "tag IS NULL", "seen < 1000")));
+      case 20 -> {
+        commitStatement(engine.deleteRows(table, "true"));
+        model.clearMarkers();
+      }
+      case 21 -> commitStatement(engine.overwriteRows(table, createRows(0), "id > 6"));
+      case 22 ->
           commitStatement(
-              engine.deleteRows(
-                  table, chooseElement(List.of("id < 4", "tag IS NULL", "seen < 1000"))));
+              engine.updateRows(table, Map.of("seen", "seen - 9 + 9 * (seen < 9)::INT"), "id < 6"));
       case 4, 5 ->
           compactFiles(
               chooseElement(
@@ -262,8 +273,27 @@ final class KeyedModelTest extends WarehouseTest {
 
   /** Other tests check a statement's rows. Here it must only leave the markers in effect. */
   private void commitStatement(Job job) {
-    job.commitWithoutBatchId();
-    model.setRows(readRows(table.getSnapshot()));
+    JobResult result = job.commitWithoutBatchId();
+    List<Row> rows = readRows(table.getSnapshot());
+    checkCounts(result, rows);
+    model.setRows(rows);
+  }
+
+  private void deleteRows(String condition) {
+    JobResult result = engine.deleteRows(table, condition).commitWithoutBatchId();
+    List<Row> rows = readRows(table.getSnapshot());
+    checkCounts(result, rows);
+    model.deleteRows(table.getDefinition().findPrimaryKey().orElseThrow(), rows);
+  }
+
+  private void checkCounts(JobResult result, List<Row> rows) {
+    Set<Long> oldIds = model.getRows().stream().map(Row::rowId).collect(Collectors.toSet());
+    long keptCount = rows.stream().filter(row -> oldIds.contains(row.rowId())).count();
+    RowCounts counts = result.rowCounts().orElseThrow();
+    assertThat(counts.insertedRowCount()).isEqualTo(rows.size() - keptCount);
+    assertThat(counts.deletedRowCount()).isEqualTo(oldIds.size() - keptCount);
+    assertThat(table.readHistory(result.version() - 1, result.version()))
+        .allMatch(entry -> entry.rowCounts().equals(result.rowCounts()));
   }
 
   private void compactFiles(CompactionScope scope) {

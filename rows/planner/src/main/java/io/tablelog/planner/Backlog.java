@@ -3,6 +3,7 @@ package io.tablelog.planner;
 import io.tablelog.client.Change;
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.service.TableService;
 import io.tablelog.planner.task.FileActions;
@@ -31,6 +32,7 @@ final class Backlog {
 
   private final StatementPlan plan;
   private final FileEdits edits;
+  private final boolean clearsMarkers;
 
   /** By path, the files with actions as they were examined, and with none those removed unread. */
   private final Map<String, AffectedFile> affectedFiles = new HashMap<>();
@@ -40,9 +42,15 @@ final class Backlog {
   private boolean hasUpserts;
   private boolean hasMetGroup;
 
-  private record AffectedFile(DataFile file, FileActions actions) {}
+  record AffectedFile(DataFile file, FileActions actions) {
+    String getPath() {
+      return file.getPhysicalPath();
+    }
+  }
 
-  Backlog(StatementPlan plan, FileEdits edits) {
+  /** {@code clearsMarkers} is true for a statement that removes every row without a condition. */
+  Backlog(StatementPlan plan, FileEdits edits, boolean clearsMarkers) {
+    this.clearsMarkers = clearsMarkers;
     this.edits = edits;
     this.plan = plan;
   }
@@ -75,7 +83,7 @@ final class Backlog {
           (keepsPartitionRows && !moveVersions.containsKey(file.getPartition()))
               || (kind != HistoryEntry.Kind.RESTORE
                   && unaffectedPaths.contains(file.getPhysicalPath()));
-      if (!hasOnlyUnaffectedRows && plan.mayDependOn(file)) {
+      if ((!hasOnlyUnaffectedRows || MarkerFiles.isMarkerFile(file)) && plan.mayDependOn(file)) {
         addFile(file, moveVersions.getOrDefault(file.getPartition(), 0L));
         recordCause(commit.entry());
       }
@@ -155,6 +163,11 @@ final class Backlog {
     return taken;
   }
 
+  /** Returns a view, by path. A value is replaced whenever its file is examined again. */
+  Map<String, AffectedFile> getAffectedFiles() {
+    return affectedFiles;
+  }
+
   void setActions(DataFile file, FileActions actions) {
     affectedFiles.put(file.getPhysicalPath(), new AffectedFile(file, actions));
   }
@@ -177,6 +190,9 @@ final class Backlog {
    * task.
    */
   private void addFile(DataFile file, long moveVersion) {
+    if (MarkerFiles.isMarkerFile(file) && !clearsMarkers) {
+      return;
+    }
     if (plan.deletesAllRows(file) && !changes.containsKey(file.getPhysicalPath())) {
       edits.replaceFile(file, List.of());
       setActions(file, FileActions.NONE);

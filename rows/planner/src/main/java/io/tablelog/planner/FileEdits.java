@@ -5,11 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.tablelog.client.Committed;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.RowCounts;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.planner.task.Removal;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Keeps a transaction's added and removed files equal to a statement's current result. */
@@ -22,6 +26,9 @@ final class FileEdits {
 
   /** By path, each output as it was written, with the rows that have been retracted since. */
   private final Map<String, Removal> outputs = new HashMap<>();
+
+  /** The outputs with updated rows. The others have inserted rows. */
+  private final Set<String> updatePaths = new HashSet<>();
 
   FileEdits(Transaction transaction) {
     this.transaction = transaction;
@@ -50,6 +57,15 @@ final class FileEdits {
     }
   }
 
+  void addUpdatedRows(List<DataFile> files) {
+    addOutputs(files);
+    files.forEach(file -> updatePaths.add(file.getPhysicalPath()));
+  }
+
+  boolean isRetracted(String path, int position) {
+    return requireNonNull(outputs.get(path)).positions().contains(position);
+  }
+
   /** Retracts rows of an output, and returns all that it must lose in {@link #setAddedFiles}. */
   Removal retractRows(String path, RoaringBitmap positions) {
     Removal removal = requireNonNull(outputs.get(path));
@@ -75,11 +91,33 @@ final class FileEdits {
     return removedFiles.isEmpty() && addedFiles.values().stream().allMatch(List::isEmpty);
   }
 
+  RowCounts countRows() {
+    long insertedRowCount = 0;
+    long updatedRowCount = 0;
+    long lostRowCount = countLiveRows(removedFiles.values());
+    for (Map.Entry<String, List<DataFile>> added : addedFiles.entrySet()) {
+      long rowCount = countLiveRows(added.getValue());
+      if (updatePaths.contains(added.getKey())) {
+        updatedRowCount += rowCount;
+      } else if (outputs.containsKey(added.getKey())) {
+        insertedRowCount += rowCount;
+      } else {
+        lostRowCount -= rowCount;
+      }
+    }
+    return new RowCounts(insertedRowCount, updatedRowCount, lostRowCount - updatedRowCount, 0);
+  }
+
+  private static long countLiveRows(Collection<DataFile> files) {
+    return files.stream().mapToLong(DataFile::getLiveRowCount).sum();
+  }
+
   JobResult createResult(Committed committed, int roundCount) {
     return JobResult.createResult(
-        committed,
-        addedFiles.values().stream().flatMap(List::stream).toList(),
-        removedFiles.values(),
-        roundCount);
+            committed,
+            addedFiles.values().stream().flatMap(List::stream).toList(),
+            removedFiles.values(),
+            roundCount)
+        .withRowCounts(countRows());
   }
 }

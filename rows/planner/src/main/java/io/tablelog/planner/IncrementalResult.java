@@ -168,7 +168,7 @@ final class IncrementalResult {
   }
 
   private void applyWrites(List<FileChange> changes, MatchTask.Writes writes) {
-    edits.addOutputs(writes.outputs());
+    edits.addUpdatedRows(writes.outputs());
     for (FileChange change : changes) {
       DataFile file = change.after();
       if (file == null) {

@@ -40,7 +40,7 @@ final class JoinTracker implements ReadTracker, AutoCloseable {
     plan =
         StatementRun.createPlan(
             transaction, engine, source, Selection.NONE, /* countsMatches= */ true);
-    backlog = new Backlog(plan, new FileEdits(transaction));
+    backlog = new Backlog(plan, new FileEdits(transaction), /* clearsMarkers= */ false);
     driverOpener = new FileOpener(plan);
     backlog.addFiles(
         transaction

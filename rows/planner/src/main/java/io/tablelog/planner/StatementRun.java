@@ -7,6 +7,7 @@ import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Committed;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Transaction;
+import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.StatisticsSelection;
@@ -50,6 +51,7 @@ final class StatementRun {
   private final Backlog backlog;
   private final FileEdits edits;
   private final IncrementalResult result;
+  private final StatementMarkers markers;
   private final WriterDelays delays;
   private boolean hasAdvanced;
 
@@ -78,7 +80,19 @@ final class StatementRun {
                 || statement.findSourceCondition().isPresent());
     targetReads.startTracking(transaction, execution, plan);
     edits = new FileEdits(transaction);
-    backlog = new Backlog(plan, edits);
+    boolean clearsTable =
+        statement.findSource().isEmpty()
+            && plan.deletesSelectedRows()
+            && plan.certainlySelected().equals(BoundPredicate.ALWAYS_TRUE);
+    backlog = new Backlog(plan, edits, /* clearsMarkers= */ clearsTable);
+    markers =
+        new StatementMarkers(
+            transaction,
+            execution,
+            plan,
+            backlog,
+            edits,
+            /* marksDeletedRows= */ !clearsTable && !statement.isOverwrite());
     result = new IncrementalResult(plan, execution, source, backlog, edits);
     delays =
         new WriterDelays(
@@ -173,6 +187,7 @@ final class StatementRun {
       // Leaves room for the last round's files, so that no list is staged during a hold.
       transaction.stageFiles();
     }
+    transaction.setRowCounts(edits.countRows());
     Supplier<Committed> attempt =
         () -> batch == null ? transaction.commitWithoutBatchId() : transaction.commitBatch(batch);
     if (isLastPass) {
@@ -199,6 +214,7 @@ final class StatementRun {
   private Optional<Committed> runNextRound(@Nullable BatchId batch, RoundTimer timer) {
     collectBacklog();
     if (backlog.isEmpty() && !result.hasRecountedSourceRows()) {
+      markers.updateMarkers();
       delays.recordRound(0, timer, /* ranInDriver= */ true);
       return Optional.empty();
     }
@@ -227,6 +243,7 @@ final class StatementRun {
     long weight = backlog.getWeight();
     boolean runsInDriver = delays.fitsDriver(backlog);
     result.runRound(runsInDriver, transaction.isHolding());
+    markers.updateMarkers();
     delays.recordRound(weight, timer, runsInDriver);
     LOG.debug(
         "Round {} examined weight={} at version {} in {} ms, with isHolding={} and isQueued={}",
@@ -251,6 +268,7 @@ final class StatementRun {
       throw new StaleSourceException(getAllReads(), commits);
     }
     commits.forEach(backlog::addCommit);
+    commits.forEach(markers::addCommit);
     result.setCopyCounts(targetReads.getCopyCounts());
   }
 
@@ -270,6 +288,7 @@ final class StatementRun {
   private boolean fitsDefinition(TableDefinition current) {
     TableDefinition first = firstSnapshot.getDefinition();
     return current.getSchema().equals(first.getSchema())
+        && markers.fitsDefinition(current)
         && current.getPartitioning().specs().contains(first.getPartitionSpec())
         && (copiesOnWrite(firstSnapshot) || TableProperties.allowsDeletionVectors(current));
   }

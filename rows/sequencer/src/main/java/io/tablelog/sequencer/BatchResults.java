@@ -1,6 +1,7 @@
 package io.tablelog.sequencer;
 
 import io.tablelog.client.FileTotals;
+import io.tablelog.core.log.RowCountsCodec;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.protocol.BatchResult;
 import io.tablelog.protocol.BatchTotals;
@@ -10,24 +11,30 @@ final class BatchResults {
   private BatchResults() {}
 
   static BatchResult encodeResult(JobResult result) {
-    return BatchResult.newBuilder()
-        .setVersion(result.version())
-        .setDuplicate(result.duplicate())
-        .setUndone(result.undone())
-        .setAdded(encodeTotals(result.added()))
-        .setRemoved(encodeTotals(result.removed()))
-        .setRoundCount(result.roundCount())
-        .build();
+    BatchResult.Builder encoded =
+        BatchResult.newBuilder()
+            .setVersion(result.version())
+            .setDuplicate(result.duplicate())
+            .setUndone(result.undone())
+            .setAdded(encodeTotals(result.added()))
+            .setRemoved(encodeTotals(result.removed()))
+            .setRoundCount(result.roundCount());
+    result.rowCounts().map(RowCountsCodec::encodeCounts).ifPresent(encoded::setRowCounts);
+    return encoded.build();
   }
 
   static JobResult decodeResult(BatchResult result) {
-    return new JobResult(
-        result.getVersion(),
-        result.getDuplicate(),
-        result.getUndone(),
-        decodeTotals(result.getAdded()),
-        decodeTotals(result.getRemoved()),
-        result.getRoundCount());
+    JobResult decoded =
+        new JobResult(
+            result.getVersion(),
+            result.getDuplicate(),
+            result.getUndone(),
+            decodeTotals(result.getAdded()),
+            decodeTotals(result.getRemoved()),
+            result.getRoundCount());
+    return result.hasRowCounts()
+        ? decoded.withRowCounts(RowCountsCodec.decodeCounts(result.getRowCounts()))
+        : decoded;
   }
 
   private static BatchTotals encodeTotals(FileTotals totals) {

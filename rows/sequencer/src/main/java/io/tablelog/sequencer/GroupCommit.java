@@ -12,6 +12,7 @@ import io.tablelog.client.LeaseClosedException;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.RowCounts;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.JobResult;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,6 +77,9 @@ final class GroupCommit implements AutoCloseable {
 
   /** The edits that the transaction has. */
   private GroupEdits edits = GroupEdits.NONE;
+
+  /** The rows that each member changes in {@link #edits}. */
+  private List<RowCounts> rowCounts = List.of();
 
   /** The files that may hold the keys at the read version. */
   private List<DataFile> readFiles = List.of();
@@ -213,7 +218,9 @@ final class GroupCommit implements AutoCloseable {
         if (isOverdue) {
           interleaving.recordOverdueGroup();
         }
-        members.forEach(member -> member.outcome().complete(result));
+        for (int index = 0; index < members.size(); index++) {
+          members.get(index).outcome().complete(result.withRowCounts(rowCounts.get(index)));
+        }
         return edits.added();
       } catch (GroupRefusedException refusal) {
         context.progress().recordStep();
@@ -315,7 +322,13 @@ final class GroupCommit implements AutoCloseable {
 
   private Committed sendRequest(Stopwatch waitTime) {
     CompletableFuture<Committed> outcome =
-        transaction.getAsync().commitGroup(members.stream().map(WaitingBatch::member).toList());
+        transaction
+            .getAsync()
+            .commitGroup(
+                IntStream.range(0, members.size())
+                    .mapToObj(
+                        index -> members.get(index).member().withRowCounts(rowCounts.get(index)))
+                    .toList());
     CountDownLatch completion = new CountDownLatch(1);
     var unused = outcome.whenComplete((committed, failure) -> completion.countDown());
     // A group that polls for its turn gets each response at once, so the check comes first.
@@ -380,6 +393,8 @@ final class GroupCommit implements AutoCloseable {
       }
       if (current != null && applyMembers(current.changes, findRows(current))) {
         setEdits(current.files.uploadFiles());
+        rowCounts =
+            IntStream.range(0, members.size()).mapToObj(current.changes::getRowCounts).toList();
         return current.keyPredicate;
       }
       if (!isHeadConfirmed) {

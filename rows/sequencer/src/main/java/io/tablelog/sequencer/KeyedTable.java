@@ -7,6 +7,7 @@ import io.tablelog.client.Committed;
 import io.tablelog.client.GroupedBatch;
 import io.tablelog.client.PreviousBatch;
 import io.tablelog.client.Table;
+import io.tablelog.core.file.RowCounts;
 import io.tablelog.parquet.store.FileStores;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +101,14 @@ public final class KeyedTable {
             changes,
             previous == null ? member : member.withPredecessor(previous))
         .exceptionallyCompose(BatchGroups::translateOutage)
-        .thenApply(result -> new Committed(result.version(), result.duplicate(), result.undone()));
+        .thenCompose(result -> IgnoredChanges.completeCounts(table, batch, result))
+        .thenApply(
+            result ->
+                IgnoredChanges.reportCommit(
+                    table,
+                    batch,
+                    new Committed(result.version(), result.duplicate(), result.undone()),
+                    result.rowCounts().orElse(RowCounts.ZERO)));
   }
 
   /**

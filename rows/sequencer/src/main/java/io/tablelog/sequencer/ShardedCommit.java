@@ -24,6 +24,7 @@ import io.tablelog.core.expression.PredicateWidening;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.MarkerFiles;
+import io.tablelog.core.file.RowCounts;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.service.TableService;
 import io.tablelog.jobs.markers.ReplacedMarkers;
@@ -159,8 +160,15 @@ public final class ShardedCommit {
   }
 
   private Committed sendCommit(GroupedBatch member) {
+    RowCounts counts =
+        outputs.values().stream()
+            .map(ChangeShard.Output::rowCounts)
+            .reduce(RowCounts.ZERO, RowCounts::addCounts);
     try {
-      return BatchGroups.awaitCommit(transaction.getAsync().commitGroup(List.of(member)));
+      Committed committed =
+          BatchGroups.awaitCommit(
+              transaction.getAsync().commitGroup(List.of(member.withRowCounts(counts))));
+      return IgnoredChanges.reportCommit(table, member.getBatch(), committed, counts);
     } catch (GroupRefusedException refusal) {
       Committed original = refusal.getDuplicates().get(0);
       if (original == null) {

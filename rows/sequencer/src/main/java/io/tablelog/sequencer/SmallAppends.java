@@ -5,6 +5,7 @@ import io.tablelog.client.BatchId;
 import io.tablelog.client.GroupedBatch;
 import io.tablelog.client.Table;
 import io.tablelog.client.internal.sequencing.SequencerClient;
+import io.tablelog.core.file.RowCounts;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.jobs.JobResult;
@@ -63,6 +64,7 @@ public final class SmallAppends {
                         result.getAdded().toBuilder()
                             .setRowCount(result.getDuplicate() ? 0 : rows.getRowCount()))
                     .build())
-        .map(BatchResults::decodeResult);
+        .map(BatchResults::decodeResult)
+        .map(result -> result.withRowCounts(RowCounts.ofInserts(rows.getRowCount())));
   }
 }

@@ -20,6 +20,7 @@ import io.tablelog.client.internal.support.Failures;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
+import io.tablelog.core.file.RowCounts;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
@@ -28,6 +29,7 @@ import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.index.StagedFiles;
 import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.log.FormatFeature;
+import io.tablelog.core.log.RowCountsCodec;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
@@ -78,6 +80,7 @@ public final class PendingCommit {
   private @Nullable DefinitionCheck definitionCheck;
   private @Nullable CompletableFuture<Void> release;
   private @Nullable Group group;
+  private @Nullable RowCounts rowCounts;
   private @Nullable FileSet stagedAdditions;
 
   /** The members of the entry that has {@code batch}. */
@@ -119,6 +122,11 @@ public final class PendingCommit {
     checkModifiable();
     Utf8Text.checkEncodable("operation", operation);
     this.operation = operation;
+  }
+
+  public synchronized void setRowCounts(RowCounts counts) {
+    checkModifiable();
+    rowCounts = counts;
   }
 
   public synchronized void setDefinitionCheck(DefinitionCheck check) {
@@ -397,6 +405,12 @@ public final class PendingCommit {
     CommitRequest.Builder request = template.get();
     if (hasAddedVectorParts) {
       request.addRequiredFeatures(FormatFeature.VECTOR_PARTS.getStoredName());
+    }
+    if (rowCounts != null) {
+      request
+          .getRecordBuilder()
+          .getEntryBuilder()
+          .setRowCounts(RowCountsCodec.encodeCounts(rowCounts));
     }
     if (group != null) {
       checkState(

@@ -119,8 +119,12 @@ public final class SequencerClient {
             /* usesSharedSequencer= */ false);
     try {
       var unused = Blocking.awaitCommit(CompletableFuture.anyOf(start, call));
-      BatchResult result =
-          start.isDone() ? SequencedCall.encodeCommit(commit.get()) : Blocking.awaitCommit(call);
+      if (start.isDone()) {
+        Committed committed = commit.get();
+        outcome.complete(SequencedCall.encodeCommit(committed));
+        return committed;
+      }
+      BatchResult result = Blocking.awaitCommit(call);
       outcome.complete(result);
       return new Committed(result.getVersion(), result.getDuplicate(), result.getUndone());
     } catch (Throwable failure) {

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt at a row change whose expressions need nothing but a target row and a source row. */
 public final class SparkStatement implements Statement {
@@ -31,10 +32,13 @@ public final class SparkStatement implements Statement {
   private final List<JoinedRead> joinedReads;
   private final ReadSet otherReads;
   private final boolean altersSchema;
-  private final List<DataFile> addedFiles;
+
+  /** Null unless the statement is an overwrite. */
+  private final @Nullable List<DataFile> addedFiles;
+
   private LongConsumer versionCheck = version -> {};
 
-  /** Plans the source, and adds what it reads of {@code target} to {@code otherReads}. */
+  /** Creates an overwrite, which replaces the rows that it deletes with {@code addedFiles}. */
   public SparkStatement(
       TableVersion target,
       RowChange analyzedChange,
@@ -49,13 +53,13 @@ public final class SparkStatement implements Statement {
         addedFiles);
   }
 
-  /** Creates a statement that adds no files of its own. */
+  /** Plans the source, and adds what it reads of {@code target} to {@code otherReads}. */
   public SparkStatement(
       TableVersion target,
       RowChange analyzedChange,
       TargetDependencies dependencies,
       ReadSet otherReads) {
-    this(target, analyzedChange, PartitionFilter.ALL_ROWS, dependencies, otherReads, List.of());
+    this(target, analyzedChange, PartitionFilter.ALL_ROWS, dependencies, otherReads, null);
   }
 
   /** The change applies only to rows that match {@code partitionFilter}. */
@@ -65,7 +69,7 @@ public final class SparkStatement implements Statement {
       PartitionFilter partitionFilter,
       TargetDependencies dependencies,
       ReadSet otherReads,
-      List<DataFile> addedFiles) {
+      @Nullable List<DataFile> addedFiles) {
     CompiledChange compiled =
         new CompiledChange(
             target,
@@ -170,7 +174,12 @@ public final class SparkStatement implements Statement {
 
   @Override
   public List<DataFile> getAddedFiles() {
-    return addedFiles;
+    return addedFiles == null ? List.of() : addedFiles;
+  }
+
+  @Override
+  public boolean isOverwrite() {
+    return addedFiles != null;
   }
 
   @Override

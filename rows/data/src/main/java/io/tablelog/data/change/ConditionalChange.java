@@ -61,6 +61,7 @@ final class ConditionalChange extends LocalStatement {
   private final Map<Field, String> assignments;
   private final ScanScope scope;
   private final List<DataFile> addedFiles;
+  private final boolean isOverwrite;
   private final @Nullable PredicateFilter filter;
   private final AtomicBoolean requiresCopy;
   private final boolean copiesLiveRows;
@@ -100,6 +101,7 @@ final class ConditionalChange extends LocalStatement {
     boolean isExact =
         assignments.isEmpty() && superset.equals(condition.subset().bindToSchema(schema));
     filter = isExact ? new PredicateFilter(schema, superset) : null;
+    isOverwrite = replacement != null;
     if (replacement == null) {
       addedFiles = List.of();
     } else {
@@ -124,6 +126,11 @@ final class ConditionalChange extends LocalStatement {
   @Override
   public List<DataFile> getAddedFiles() {
     return addedFiles;
+  }
+
+  @Override
+  public boolean isOverwrite() {
+    return isOverwrite;
   }
 
   @Override

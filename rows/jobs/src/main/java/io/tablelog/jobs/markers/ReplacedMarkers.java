@@ -1,6 +1,7 @@
 package io.tablelog.jobs.markers;
 
 import io.tablelog.client.FileAllocator;
+import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
@@ -40,6 +41,7 @@ public final class ReplacedMarkers {
     MarkerReader.readMarkers(
         reader,
         List.of(file),
+        BoundPredicate.ALWAYS_TRUE,
         (unused, position, digest, sequence) -> {
           if (positions.contains(position)) {
             replacedDigests.add(digest);
@@ -49,6 +51,7 @@ public final class ReplacedMarkers {
       MarkerReader.readMarkers(
           reader,
           List.of(file),
+          BoundPredicate.ALWAYS_TRUE,
           (unused, position, digest, sequence) -> {
             if (!replacedDigests.contains(digest)) {
               markers.writeDigest(digest, sequence);

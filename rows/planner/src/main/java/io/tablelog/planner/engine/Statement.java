@@ -59,6 +59,11 @@ public interface Statement extends AutoCloseable {
     return List.of();
   }
 
+  /** Returns whether it is an overwrite, which leaves no delete markers for the rows it removes. */
+  default boolean isOverwrite() {
+    return false;
+  }
+
   /**
    * Returns whether a run with no batch id that changes nothing commits nothing. Its result then
    * has the version that it read.

@@ -4,6 +4,8 @@ import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * What a statement does with the live rows of one target file.
@@ -29,6 +31,24 @@ public record FileActions(
     return keyedRows
         .outdateRows(needsEvaluationByHash)
         .map(rows -> new FileActions(changed, matched, segments, rows));
+  }
+
+  /**
+   * Returns the changed positions that have no updated row.
+   *
+   * @param isRetracted tests the path and the position of an updated row
+   */
+  public RoaringBitmap findDeletedPositions(BiPredicate<String, Integer> isRetracted) {
+    RoaringBitmap deleted = changed.toBitmap();
+    OutputSegment.findOutputs(
+        segments,
+        deleted.clone(),
+        (origin, path, position) -> {
+          if (!isRetracted.test(path, position)) {
+            deleted.remove(origin);
+          }
+        });
+    return deleted;
   }
 
   /** Returns whether the statement's result is independent of the file's rows. */

@@ -4,7 +4,6 @@ import com.google.common.primitives.ImmutableIntArray;
 import io.tablelog.client.FileAllocator;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.copy.FileCopier;
 import io.tablelog.parquet.read.TableReader;
@@ -60,10 +59,7 @@ public record StatementPlan(
 
   /** Returns whether the statistics of {@code file} show that it can be removed unread. */
   public boolean deletesAllRows(DataFile file) {
-    return deletesSelectedRows
-        && certainlySelected.mustMatch(file)
-        && !matchable.mayMatch(file)
-        && !MarkerFiles.isMarkerFile(file);
+    return deletesSelectedRows && certainlySelected.mustMatch(file) && !matchable.mayMatch(file);
   }
 
   /** Returns the plan of a round that runs in a hold. */
