@@ -549,7 +549,8 @@ class CatchUpFeedTest extends MigrationTestBase {
     Table table = loadTable();
     List<String> rows = new ArrayList<>();
     try (FileStores stores = new FileStores(Map.of())) {
-      for (ChangedRow row : new ChangedRows(table, stores, afterVersion, throughVersion)) {
+      for (ChangedRow row :
+          new ChangedRows(table, stores, afterVersion, throughVersion, /* hasPreimages= */ true)) {
         rows.add(row.type().name() + " " + row.values().values());
       }
     }

@@ -105,7 +105,12 @@ class CatchUpTest extends MigrationTestBase {
     Table table = loadTable();
     try (FileStores stores = new FileStores(Map.of())) {
       for (ChangedRow row :
-          new ChangedRows(table, stores, afterVersion, table.getSnapshot().getVersion())) {
+          new ChangedRows(
+              table,
+              stores,
+              afterVersion,
+              table.getSnapshot().getVersion(),
+              /* hasPreimages= */ true)) {
         List<Object> values = row.values().values().stream().limit(2).toList();
         assertThat(row.type().isAddition() ? rows.add(values) : rows.remove(values)).isTrue();
       }
