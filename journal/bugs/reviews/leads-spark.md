@@ -11,4 +11,4 @@ These come from model-made tests and reviews of 0b923a3e.
 | `foreachBatch` upserts and merges after a forced promotion | Already fixed, by reading: each write with a batch id passes `FunctionWriters`. |
 | `CREATE TABLE IF NOT EXISTS ... AS SELECT` beside a creation and a rename | Intended. The name had a table during the statement, so the result is that of the order creation, statement, rename. |
 | `rand()` above a `LEFT JOIN` on the target | Intended. Catching up copies a source row for each match, and the copies would share one value. The manual now lists the limit. |
-| Wide rows with adjacent keys in one shard | Reproduced, and [open](../open/spark-upsert-shard-exceeds-size.md). |
+| Wide rows with adjacent keys in one shard | Reproduced, and [fixed](../0.3.0/spark-upsert-shard-exceeds-size.md). |

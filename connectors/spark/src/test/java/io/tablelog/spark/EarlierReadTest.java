@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Splitter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tablelog.client.CommitConflictException;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.testing.KnownBugs;
@@ -266,28 +267,41 @@ class EarlierReadTest extends SparkFixture {
   }
 
   @Test
-  void refusesADeclaredVersionThatAnotherSessionGotFromAnotherTable() throws Exception {
-    String overwrite =
-        "INSERT OVERWRITE t WITH ('read-version' = '%s') VALUES (3)".formatted(getVersion("t"));
+  void refusesADeclaredVersionThatAnotherSessionGotFromAnotherTable() {
+    String overwrite = "INSERT OVERWRITE t WITH ('read-version' = '%s') VALUES (3)";
+    long version = getVersion("t");
+    String token = getTokenInOtherSession("t");
     runInOtherSession(SWAP);
 
-    KnownBugs.expectFailure(
-        "spark3-read-version-confirms-swapped-table",
-        "Expecting code to raise a throwable",
-        () -> assertConflict(() -> runSql(overwrite)));
+    assertThatThrownBy(() -> runSql(overwrite.formatted(version)))
+        .isInstanceOf(CommitConflictException.class)
+        .hasMessageContaining("version_token");
+    assertConflict(() -> runSql(overwrite.formatted(token)));
+    assertIds("2");
   }
 
-  /** The writing session and the storage are in the same state as in the test above. */
   @Test
   void acceptsADeclaredVersionThatAnotherSessionGotBeforeTheRename() {
+    String overwrite = "INSERT OVERWRITE t WITH ('read-version' = '%s') VALUES (%s)";
     long formerVersion = getVersion("t");
     runInOtherSession("CREATE TABLE next AS SELECT 2L AS id");
-    long version = getVersion("next");
+    String token = getTokenInOtherSession("next");
     runInOtherSession("ALTER TABLE t RENAME TO former; ALTER TABLE next RENAME TO t");
-    assertThat(version).isEqualTo(formerVersion);
+    assertThat(token).startsWith(formerVersion + "@");
 
-    runSql("INSERT OVERWRITE t WITH ('read-version' = '%s') VALUES (3)".formatted(version));
+    runSql(overwrite.formatted(token, 3));
     assertIds("3");
+    assertConflict(() -> runSql(overwrite.formatted(token, 4)));
+    // The former table never had this number.
+    runSql(overwrite.formatted(getVersion("t"), 5));
+    assertIds("5");
+  }
+
+  private String getTokenInOtherSession(String table) {
+    return createSession()
+        .sql("CALL lake.system.version_token('%s')".formatted(table))
+        .first()
+        .getAs("token");
   }
 
   private void runInOtherSession(String statements) {

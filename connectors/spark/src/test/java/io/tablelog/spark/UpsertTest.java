@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.PredecessorException;
-import io.tablelog.testing.KnownBugs;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
@@ -169,10 +168,9 @@ class UpsertTest extends SparkFixture {
     long largestByteCount =
         Long.parseLong(
             queryRows("SELECT sum(length(tag)) FROM t GROUP BY _file ORDER BY 1 DESC").get(0));
-    KnownBugs.expectFailure(
-        "spark-upsert-shard-exceeds-size",
-        "to be less than",
-        () -> assertThat(largestByteCount).isLessThan(3 * 50 * 1024));
+    assertThat(largestByteCount).isLessThan(3 * 50 * 1024);
+    assertThat(queryRows("SELECT count(*), count(DISTINCT id) FROM t"))
+        .containsExactly("1000,1000");
   }
 
   @Test

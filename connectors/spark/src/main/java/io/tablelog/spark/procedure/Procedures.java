@@ -38,6 +38,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.connector.catalog.procedures.ProcedureParameter;
 import org.apache.spark.sql.connector.catalog.procedures.UnboundProcedure;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.unsafe.types.UTF8String;
 
 /** The procedures of a catalog. They supply Spark's execution to the engine-independent jobs. */
 public final class Procedures {
@@ -70,6 +71,11 @@ public final class Procedures {
               "Returns the version of the table's head.",
               new ProcedureParameter[] {requireText("table")},
               Procedures::readCurrentVersion),
+          new SqlProcedure(
+              "version_token",
+              "Returns the version of the table's head, and a read-version that also identifies the table.",
+              new ProcedureParameter[] {requireText("table")},
+              Procedures::readVersionToken),
           new SqlProcedure(
               "compact",
               "Rewrites small files into large ones.",
@@ -156,6 +162,14 @@ public final class Procedures {
     TableVersion head = warehouse.loadHead(arguments.getText("table"));
     ReadVersions.recordIssuedVersion(head);
     return new Result("version BIGINT", head.snapshot().getVersion());
+  }
+
+  private static Result readVersionToken(Warehouse warehouse, Arguments arguments) {
+    TableVersion head = warehouse.loadHead(arguments.getText("table"));
+    return new Result(
+        "version BIGINT, token STRING",
+        head.snapshot().getVersion(),
+        UTF8String.fromString(ReadVersions.formatToken(head)));
   }
 
   private static Result compactFiles(Warehouse warehouse, Arguments arguments) {

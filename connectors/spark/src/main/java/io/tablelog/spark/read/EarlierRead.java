@@ -60,15 +60,10 @@ final class EarlierRead {
     return new EarlierRead(scan, isMicroBatchRead, versions);
   }
 
-  static EarlierRead ofDeclaredVersion(TableVersion target, long version) {
-    ReadVersions.findIssuingTable(target, version)
-        .filter(issuer -> issuer.isFormerTableOf(target))
-        .ifPresent(
-            issuer -> {
-              throw new EarlierRead(new TableRead(issuer, Predicates.alwaysTrue(), false), false)
-                  .createReplacementConflict(target);
-            });
-    TableVersion declared = target.withSnapshot(target.table().getSnapshotAt(version));
+  static EarlierRead ofDeclaredVersion(TableVersion target, ReadVersions.Declaration declaration) {
+    ReadVersions.checkTable(target, declaration);
+    TableVersion declared =
+        target.withSnapshot(target.table().getSnapshotAt(declaration.version()));
     return new EarlierRead(new TableRead(declared, Predicates.alwaysTrue(), false), false);
   }
 

@@ -43,7 +43,7 @@ public final class ReadSet {
 
   private final TableVersion target;
   private final boolean removesRows;
-  private final Optional<Long> readVersion;
+  private final Optional<ReadVersions.Declaration> readVersion;
   private final Set<EarlierRead> rddReads = new HashSet<>();
   private final List<Predicate> predicates = new ArrayList<>();
   private final Set<Long> ownVersions = new HashSet<>();
@@ -51,7 +51,8 @@ public final class ReadSet {
   private @Nullable LogicalPlan microBatchPlan;
   private boolean dependsOnFileLayout;
 
-  private ReadSet(TableVersion target, boolean removesRows, Optional<Long> readVersion) {
+  private ReadSet(
+      TableVersion target, boolean removesRows, Optional<ReadVersions.Declaration> readVersion) {
     this.target = target;
     this.removesRows = removesRows;
     this.readVersion = readVersion;
@@ -68,7 +69,7 @@ public final class ReadSet {
     ReadSet reads = new ReadSet(target, removesRows, ReadVersions.findReadVersion(options));
     reads
         .readVersion
-        .filter(version -> version != ReadVersions.NONE)
+        .filter(version -> !version.equals(ReadVersions.NONE))
         .ifPresent(
             version ->
                 reads.addRead(

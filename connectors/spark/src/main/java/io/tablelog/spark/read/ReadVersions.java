@@ -5,7 +5,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
+import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.Table;
+import io.tablelog.client.internal.catalog.TablePredecessors;
 import io.tablelog.spark.option.OptionSet;
 import io.tablelog.spark.option.OptionSpec;
 import io.tablelog.spark.session.TableVersion;
@@ -17,15 +21,16 @@ import org.apache.spark.sql.SparkSession;
 /** The declaration of the version of a write's target from which its input was computed. */
 public final class ReadVersions {
   /** The value of {@code none}, which declares that the input does not depend on the target. */
-  static final long NONE = 0;
+  static final Declaration NONE = new Declaration(0, "");
 
+  private static final String ID_SEPARATOR = "@";
   private static final OptionSpec<Long> VERSION_NUMBER = OptionSpec.ofLong("read-version", 1);
 
-  public static final OptionSpec<Long> OPTION =
+  public static final OptionSpec<Declaration> OPTION =
       OptionSpec.of(
           VERSION_NUMBER.name(),
-          "a version number or none",
-          text -> text.equalsIgnoreCase("none") ? NONE : VERSION_NUMBER.parser().apply(text));
+          "the result of version_token, a version number or none",
+          ReadVersions::parseDeclaration);
 
   /** The session's default for {@link #OPTION}, until its next commit. */
   public static final String SETTING = "spark.tablelog.read-version";
@@ -39,12 +44,59 @@ public final class ReadVersions {
               .weakKeys()
               .build(unused -> Caffeine.newBuilder().maximumSize(MAX_ISSUED_VERSION_COUNT).build());
 
+  /** A value of the option. {@code tableId} is empty for a plain number. */
+  public record Declaration(long version, String tableId) {}
+
   private ReadVersions() {}
 
+  /** Returns the value of the option that names {@code version} and its table, in any session. */
+  public static String formatToken(TableVersion version) {
+    return version.snapshot().getVersion() + ID_SEPARATOR + version.table().getId();
+  }
+
+  private static Declaration parseDeclaration(String text) {
+    if (text.equalsIgnoreCase("none")) {
+      return NONE;
+    }
+    List<String> parts = Splitter.on(ID_SEPARATOR).limit(2).splitToList(text);
+    checkArgument(!text.endsWith(ID_SEPARATOR));
+    return new Declaration(
+        VERSION_NUMBER.parser().apply(parts.get(0)), parts.size() == 1 ? "" : parts.get(1));
+  }
+
   /**
-   * Records that the session got the number of {@code version} from its table. A table that takes
-   * that name by a rename has versions with the same numbers.
+   * Refuses {@code declared} unless it is known to be a version of {@code target}. A table that
+   * takes a name by a rename repeats the version numbers of the former one.
    */
+  static void checkTable(TableVersion target, Declaration declared) {
+    long version = declared.version();
+    Table table = target.table();
+    Optional<TableVersion> issuer = findIssuingTable(target, version);
+    if (!declared.tableId().isEmpty() || issuer.isPresent()) {
+      if (declared.tableId().isEmpty()
+          ? issuer.get().isFormerTableOf(target)
+          : !declared.tableId().equals(table.getId())) {
+        throw createConflict(
+            target,
+            "read-version=%s is a version of another table, which had the name %s. Compute the input again"
+                .formatted(version, table.getName()));
+      }
+      return;
+    }
+    Optional<String> refusal = TablePredecessors.findStartRefusal(table, version);
+    if (refusal.isPresent()) {
+      throw createConflict(
+          target,
+          "%s. Before the job reads the table, get the value of read-version with the procedure version_token, which also identifies the table"
+              .formatted(refusal.get()));
+    }
+  }
+
+  private static CommitConflictException createConflict(TableVersion target, String message) {
+    return new CommitConflictException(message, target.snapshot().getIncarnation(), List.of());
+  }
+
+  /** Records that the session got the number of {@code version} from its table. */
   public static void recordIssuedVersion(TableVersion version) {
     ISSUED_VERSIONS
         .get(SparkSession.active())
@@ -52,7 +104,7 @@ public final class ReadVersions {
   }
 
   /** Returns the table with the name of {@code target} from which the session last got a number. */
-  static Optional<TableVersion> findIssuingTable(TableVersion target, long version) {
+  private static Optional<TableVersion> findIssuingTable(TableVersion target, long version) {
     return Optional.ofNullable(
         ISSUED_VERSIONS
             .get(SparkSession.active())
@@ -65,17 +117,17 @@ public final class ReadVersions {
   public static void checkNoDeclaredRead(String operation) {
     findReadVersion(Map.of())
         .ifPresent(
-            version ->
+            declared ->
                 checkArgument(
-                    version == NONE,
+                    declared.equals(NONE),
                     "An %s cannot validate %s=%s; unset it, or insert the files' rows with a statement instead",
                     operation,
                     SETTING,
-                    version));
+                    declared.version()));
   }
 
   /** Returns the declaration of {@code options}, or else of the session. */
-  static Optional<Long> findReadVersion(Map<String, String> options) {
+  static Optional<Declaration> findReadVersion(Map<String, String> options) {
     Map<String, String> declared = Maps.filterKeys(options, OPTION::matchesKey);
     var settings = SparkSession.active().conf();
     return OptionSet.of("write option", OPTION)

@@ -1,5 +1,6 @@
 package io.tablelog.spark.upsert;
 
+import com.google.common.collect.Iterators;
 import com.google.common.primitives.Ints;
 import io.tablelog.core.schema.Field;
 import io.tablelog.parquet.store.Transfers;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.FlatMapFunction;
@@ -25,12 +27,15 @@ import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.EqualTo;
 import org.apache.spark.sql.catalyst.expressions.EvalMode;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
+import org.apache.spark.sql.catalyst.expressions.JoinedRow;
 import org.apache.spark.sql.catalyst.plans.JoinType;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.JoinHint;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.functions;
+import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.util.Utils;
 import scala.Option;
@@ -40,6 +45,8 @@ import scala.Option;
  * each task then reads only its own range. Later rounds reuse the shuffle's output.
  */
 public final class SparkShards implements ShardedCommit.Shards {
+  private static final String SHARD_COLUMN = "shard";
+
   private final TableFiles table;
   private final ChangeLayout layout;
   private final LogicalPlan writtenKeys;
@@ -72,7 +79,18 @@ public final class SparkShards implements ShardedCommit.Shards {
         (shardCount == 1 ? changes.select(keys).hint("broadcast") : changes.select(keys))
             .queryExecution()
             .analyzed();
-    rows = changes.repartitionByRange(shardCount, keys).queryExecution().toRdd().toJavaRDD();
+    ShardBounds bounds = ShardBounds.sampleBounds(layout, input, chunks, shardCount);
+    rows =
+        session
+            .internalCreateDataFrame(
+                input.mapPartitions(new AppendShardIndex(bounds)).rdd(),
+                rowType.add(SHARD_COLUMN, DataTypes.IntegerType),
+                false)
+            .repartitionById(bounds.getShardCount(), functions.col(SHARD_COLUMN))
+            .drop(SHARD_COLUMN)
+            .queryExecution()
+            .toRdd()
+            .toJavaRDD();
   }
 
   /**
@@ -113,6 +131,19 @@ public final class SparkShards implements ShardedCommit.Shards {
                 .collectPartitions(Ints.toArray(shardIndexes)))
         .map(results -> SparkShards.<T>decodeObject(results.get(0)))
         .toList();
+  }
+
+  private record AppendShardIndex(ShardBounds bounds)
+      implements FlatMapFunction<Iterator<InternalRow>, InternalRow> {
+    @Override
+    public Iterator<InternalRow> call(Iterator<InternalRow> changes) {
+      ToIntFunction<InternalRow> lookup = bounds.createLookup();
+      return Iterators.transform(
+          changes,
+          change ->
+              new JoinedRow(
+                  change, new GenericInternalRow(new Object[] {lookup.applyAsInt(change)})));
+    }
   }
 
   private record ShardFunction(TableFiles table, ChangeLayout layout, ShardedCommit.Task<?> task)

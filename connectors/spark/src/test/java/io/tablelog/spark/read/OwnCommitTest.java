@@ -26,7 +26,8 @@ class OwnCommitTest {
   void conflictsIfItsGroupHasAnotherWriter(@TempDir Path directory) {
     try (Catalog catalog = Catalog.openWarehouse(directory.toString())) {
       Table table = catalog.createTable("t", TableDefinition.parseText("id bigint"));
-      EarlierRead read = EarlierRead.ofDeclaredVersion(getHead(table), 1);
+      EarlierRead read =
+          EarlierRead.ofDeclaredVersion(getHead(table), new ReadVersions.Declaration(1, ""));
       read.addOwnCommit(commitGroup(table, "first"));
       assertThat(read.advanceVersion(getHead(table)).version().snapshot().getVersion())
           .isEqualTo(2);
