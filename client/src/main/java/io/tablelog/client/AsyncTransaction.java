@@ -2,6 +2,7 @@ package io.tablelog.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
@@ -53,10 +54,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,6 +113,9 @@ public final class AsyncTransaction {
     this.turn = new TurnState(lease, session.getScheduler());
     if (snapshot.getFormatVersion() >= 2) {
       commit.allowAmendments();
+    }
+    if (FormatFeature.ADDED_POSITIONS.isEnabledIn(snapshot.getFormat())) {
+      commit.allowAddedPositions();
     }
   }
 
@@ -224,7 +231,7 @@ public final class AsyncTransaction {
               || TableProperties.allowsDeletionVectors(getDefinition()),
           "Table %s has the property deletion-vectors=false; rewrite the file instead",
           session.getName());
-      commit.replaceVector(file, vector);
+      commit.replaceVector(file, vector, readStatistics);
     }
   }
 
@@ -778,13 +785,22 @@ public final class AsyncTransaction {
     return new StatisticsLoader(session, statistics, change.entry().version() - 1)
         .loadStatistics(change.removedFiles(), statistics::isOmittedFrom)
         .thenApply(
-            files ->
-                new Change(
-                    change.entry(),
-                    change.addedFiles(),
-                    files.stream()
-                        .filter(file -> commit.removesFile(file) || readSet.mayMatch(file))
-                        .toList()));
+            files -> {
+              Map<Boolean, List<DataFile>> filesByRelevance =
+                  files.stream()
+                      .collect(
+                          Collectors.partitioningBy(
+                              file -> commit.removesFile(file) || readSet.mayMatch(file)));
+              // A file with a new vector has the statistics of its removed description.
+              Set<DataFile> irrelevantFiles = new TreeSet<>(DataFile::compareSortKeys);
+              irrelevantFiles.addAll(requireNonNull(filesByRelevance.get(false)));
+              return new Change(
+                  change.entry(),
+                  change.addedFiles().stream()
+                      .filter(file -> !file.omitsStatistics() || !irrelevantFiles.contains(file))
+                      .toList(),
+                  requireNonNull(filesByRelevance.get(true)));
+            });
   }
 
   private void finishAdvance(long readVersion, int readCount, Snapshot head) {

@@ -146,8 +146,9 @@ final class Additions {
 
   private void replaceFile(DataFile file, DataFile replaced) {
     Optional<DeletionVector> vector = file.findDeletionVector();
+    DataFile expected = vector.map(replaced::withDeletionVector).orElse(replaced);
     requireCondition(
-        vector.map(replaced::withDeletionVector).orElse(replaced).isCopyOf(file),
+        file.inheritsStatistics() ? file.isCopyOf(expected) : expected.isCopyOf(file),
         "%s may differ from the removed file with its path only by a new deletion vector",
         file);
     vector.ifPresent(

@@ -1,7 +1,5 @@
 package io.tablelog.core.commit;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry.ChangeCase;
 import io.tablelog.core.format.LogRecord;
@@ -95,33 +93,44 @@ public final class FormatRules {
 
   /** Returns the {@code upgrade_format} record that must precede an accepted request, or null. */
   static @Nullable TableFormat findUpgrade(CommitRequest request, TableHeaderOrBuilder header) {
-    TableFormat upgrade = startsWithUpgrade(request, header) ? TableFormats.CURRENT : null;
-    for (FormatFeature feature : FormatFeature.listRequired(request)) {
-      if (!feature.isEnabledIn(header.getFormat())) {
-        upgrade =
-            TableFormats.mergeFormats(
-                requireNonNullElse(upgrade, TableFormats.CURRENT), feature.toFormat());
-      }
+    List<FormatFeature> features = new ArrayList<>(FormatFeature.listRequired(request));
+    boolean raisesVersion = startsWithUpgrade(request, header);
+    if (createsTable(request, header) && (raisesVersion || header.hasFormat())) {
+      TableFormats.DEFAULT_FEATURES.stream()
+          .filter(feature -> canClientWrite(request, feature.toFormat()))
+          .forEach(features::add);
     }
-    return upgrade;
+    features.removeIf(feature -> feature.isEnabledIn(header.getFormat()));
+    return raisesVersion || !features.isEmpty()
+        ? TableFormats.addFeatures(TableFormats.VERSION_2, features)
+        : null;
   }
 
-  /** Returns whether {@code request} starts a new table, which then gets the current format. */
+  /** Returns whether {@code request} begins a table that continues no other. */
+  private static boolean createsTable(CommitRequest request, TableHeaderOrBuilder header) {
+    return startsTable(request, header)
+        && !request.getRecord().hasSetNaming()
+        && !request.getRecord().getEntry().hasUndrop();
+  }
+
+  /** Returns whether {@code request} starts a new table, which then gets format version 2. */
   private static boolean startsWithUpgrade(CommitRequest request, TableHeaderOrBuilder header) {
+    return startsTable(request, header)
+        && !header.hasFormat()
+        && canClientWrite(request, TableFormats.VERSION_2);
+  }
+
+  private static boolean startsTable(CommitRequest request, TableHeaderOrBuilder header) {
     LogRecord record = request.getRecord();
-    boolean startsTable =
-        record.getEntry().hasCreate()
-            || (request.hasCreation() && request.getCreation().getReplacedIncarnation() == 0)
-            || (record.hasSetNaming() && !header.hasDefinition())
-            || (record.hasOpenLease() && header.getVersion() == 0);
-    return startsTable
-        && header.getFormat().getVersion() < TableFormats.CURRENT.getVersion()
-        && canClientWrite(request, TableFormats.CURRENT);
+    return record.getEntry().hasCreate()
+        || (request.hasCreation() && request.getCreation().getReplacedIncarnation() == 0)
+        || (record.hasSetNaming() && !header.hasDefinition())
+        || (record.hasOpenLease() && header.getVersion() == 0);
   }
 
   /** Returns a refusal if {@code current} already includes {@code requested}. */
   static @Nullable Refusal checkUpgrade(TableFormat requested, TableFormat current) {
-    return TableFormats.mergeFormats(current, requested).equals(current)
+    return TableFormats.includesFormat(current, requested)
         ? Refusals.createRefusal(
             Refusal.Reason.SUPERSEDED, "The table has format version %d", current.getVersion())
         : null;

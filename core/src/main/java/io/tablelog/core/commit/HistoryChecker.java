@@ -20,6 +20,7 @@ import io.tablelog.core.head.LogFollower;
 import io.tablelog.core.head.StatisticsResolver;
 import io.tablelog.core.head.VersionResolver;
 import io.tablelog.core.index.FileSets;
+import io.tablelog.core.log.FormatFeature;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogSearch;
@@ -250,7 +251,7 @@ public final class HistoryChecker {
         .thenCompose(
             refusal ->
                 refusal.isEmpty()
-                    ? checkAddedStatistics(commit, state).thenApply(unused -> refusal)
+                    ? checkAddedStatistics(request, commit, state).thenApply(unused -> refusal)
                     : completedFuture(refusal));
   }
 
@@ -280,12 +281,20 @@ public final class HistoryChecker {
             .thenCompose(unused -> checkRestore(commit, state)));
   }
 
-  /** A restored or replacing file may omit statistics only if the index has lost them too. */
+  /**
+   * A restored or replacing file may omit statistics only if the index has lost them too, or if it
+   * adds positions in the short form.
+   */
   private static CompletableFuture<Void> checkAddedStatistics(
-      LoadedCommit commit, TableState state) {
+      CommitRequest request, LoadedCommit commit, TableState state) {
+    boolean mayInherit =
+        commit.record().getEntry().getData().getKind() != DataChange.Kind.RESTORE
+            && FormatFeature.listRequired(request).contains(FormatFeature.ADDED_POSITIONS);
     List<DataFile> incompleteFiles =
         ImmutableList.copyOf(
-            Iterables.filter(commit.getFiles().getAdded(), DataFile::omitsStatistics));
+            Iterables.filter(
+                commit.getFiles().getAdded(),
+                file -> file.omitsStatistics() && !(mayInherit && file.inheritsStatistics())));
     return state
         .files()
         .findAdditions(incompleteFiles, StatisticsSelection.ALL)

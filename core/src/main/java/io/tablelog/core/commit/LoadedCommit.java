@@ -132,6 +132,7 @@ record LoadedCommit(
             .getEntryBuilder()
             .getDataBuilder()
             .clearAssignedRowIdCount()
+            .clearAddedPositions()
             .setReplacedFileCount(additions.getReplacedFileCount())
             .clearUploads()
             .addAllUploads(additions.listUploads())

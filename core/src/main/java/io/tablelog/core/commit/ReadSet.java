@@ -189,8 +189,13 @@ final class ReadSet {
         return refusal;
       }
     }
+    // A file that inherits its statistics matches exactly when its removed description does.
+    Iterable<DataFile> candidates =
+        Iterables.concat(
+            Iterables.filter(files.getAdded(), file -> readds || !file.inheritsStatistics()),
+            files.getRemoved());
     return changesReadRows(entry.getData())
-        ? findFiles(entry, files.getAll(), this::mayHaveRead, "may have read")
+        ? findFiles(entry, candidates, this::mayHaveRead, "may have read")
         : null;
   }
 

@@ -274,6 +274,9 @@ final class SnapshotReader {
         .setLogSequence(state.getSequence())
         .setLogChecksum(state.position().checksum())
         .setCheckpointSequence(state.getHeader().getCheckpoint().getSequence());
+    if (!request.hasPredicate()) {
+      response.setCapabilities(TableFormats.CAPABILITIES);
+    }
     if (state.getHeader().hasNaming()) {
       response.setNaming(state.getHeader().getNaming());
     }

@@ -184,6 +184,10 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
         : Optional.empty();
   }
 
+  boolean hasDeletionVector() {
+    return FileAttributes.hasVector(getFlags());
+  }
+
   /** Returns this file with {@code vector} in place of any that it has. */
   public DataFile withDeletionVector(DeletionVector vector) {
     DataFile file = withAttributes(getAttributes().withDeletionVector(vector));
@@ -253,6 +257,16 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     return hasOmissionMarker(getIdentityEnd());
   }
 
+  /**
+   * Returns whether this description has a deletion vector and omits all statistics. An entry adds
+   * deleted positions to a file in this form, and the file keeps the statistics that it had.
+   */
+  public boolean inheritsStatistics() {
+    return hasDeletionVector()
+        && end == getIdentityEnd() + OMISSION_BYTE_COUNT
+        && omitsStatistics();
+  }
+
   /** Returns whether {@code other} has the same identity and hash, and all of these statistics. */
   public boolean isCopyOf(DataFile other) {
     return compareTo(other) == 0
@@ -302,6 +316,12 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
    */
   public byte[] getSortKey() {
     return Arrays.copyOfRange(bytes, offset, getFlagsOffset());
+  }
+
+  /** Compares the partitions and the paths, without copying them. */
+  public int compareSortKeys(DataFile other) {
+    return Arrays.compareUnsigned(
+        bytes, offset, getFlagsOffset(), other.bytes, other.offset, other.getFlagsOffset());
   }
 
   /** Compares the encoding with {@code key} in unsigned lexicographic order. */
@@ -393,9 +413,13 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   private ByteWriter beginOmission() {
     ByteWriter writer = new ByteWriter(getIdentityEnd() - offset + OMISSION_BYTE_COUNT);
     writer.writeBytes(bytes, offset, getIdentityEnd());
-    writer.writeBytes(OMISSION_MARKER, 0, OMISSION_MARKER.length);
-    writer.writeBytes(Longs.toByteArray(computeContentHash()), 0, Long.BYTES);
+    writeOmission(computeContentHash(), writer);
     return writer;
+  }
+
+  static void writeOmission(long contentHash, ByteWriter writer) {
+    writer.writeBytes(OMISSION_MARKER, 0, OMISSION_MARKER.length);
+    writer.writeBytes(Longs.toByteArray(contentHash), 0, Long.BYTES);
   }
 
   boolean hasOmissionMarker(int position) {
@@ -428,9 +452,8 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   }
 
   private int locateIdentityEnd() {
-    int flags = getFlags();
-    int position = skipCounts(2 + FileAttributes.countVarints(flags));
-    if (FileAttributes.hasVector(flags)) {
+    int position = getVectorOffset();
+    if (hasDeletionVector()) {
       ByteReader reader = new ByteReader(bytes, position, end);
       DeletionVector.skipVector(reader);
       position = reader.position;
@@ -439,7 +462,12 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     return position;
   }
 
-  private int getFlagsOffset() {
+  /** Returns the offset of the vector, or the end of the identity if the file has none. */
+  int getVectorOffset() {
+    return skipCounts(2 + FileAttributes.countVarints(getFlags()));
+  }
+
+  int getFlagsOffset() {
     int known = flagsOffset;
     return known != 0 ? known : locateFlags();
   }

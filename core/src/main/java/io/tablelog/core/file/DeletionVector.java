@@ -10,8 +10,7 @@ import java.util.List;
 
 /**
  * The location of the bitmap of one file's deleted rows: a blob in a Puffin object. In a table with
- * the feature {@code vector-parts}, which only upserts add, the bitmap is the union of the blobs of
- * {@link #listParts}.
+ * the feature {@code vector-parts}, the bitmap is the union of the blobs of {@link #listParts}.
  *
  * @param path the key of the newest part's object, relative to the table root
  * @param offset where that part's blob starts in the object
@@ -35,7 +34,7 @@ public record DeletionVector(
   public static final int MAX_PART_COUNT = 4;
 
   /** Precedes the earlier parts in the encoding, where a single part has its positive size. */
-  private static final int HAS_EARLIER_PARTS = 0;
+  static final int HAS_EARLIER_PARTS = 0;
 
   /** A blob with {@code cardinality} positions, none of which is in another part of its vector. */
   public record Part(String path, long offset, long byteCount, long cardinality)

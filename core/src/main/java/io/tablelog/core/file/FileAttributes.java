@@ -25,7 +25,7 @@ public record FileAttributes(
   private static final int HAS_SPEC_ID = 2;
   private static final int HAS_FIRST_ROW_ID = 4;
   private static final int HAS_ADDED_VERSION = 8;
-  private static final int HAS_VECTOR = 16;
+  static final int HAS_VECTOR = 16;
   private static final int VARINT_FLAGS = HAS_SPEC_ID | HAS_FIRST_ROW_ID | HAS_ADDED_VERSION;
 
   /** The bits of a file's flags that announce attributes. */

@@ -39,8 +39,8 @@ public record StatisticsSelection(boolean includesAll, List<Integer> fieldIds) {
             || Iterables.any(
                 fieldIds,
                 fieldId ->
-                    file.getPartition().indexOf(fieldId) < 0
-                        && file.findStatistics(fieldId) == null));
+                    !file.seekStatistics().seekField(fieldId)
+                        && file.getPartition().indexOf(fieldId) < 0));
   }
 
   /** Returns {@code file} without the statistics of other columns. */

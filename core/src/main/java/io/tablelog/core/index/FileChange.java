@@ -12,6 +12,11 @@ record FileChange(long version, long priorDigest, FileSet added, FileSet removed
     return added.getInlineFiles().size() + removed.getInlineFiles().size();
   }
 
+  /** Returns false only if no added file inherits its statistics from a removed one. */
+  boolean mayInheritStatistics() {
+    return added.getDeletedRowCount() > 0 && removed.getFileCount() > 0;
+  }
+
   boolean isStaged() {
     return added.getPartsCount() + removed.getPartsCount() > 0;
   }

@@ -146,15 +146,9 @@ public final class FileIndex {
       ScanExecutor executor) {
     return Futures.callOperation(
         () ->
-            new PageScan(
-                    sources,
-                    store,
-                    predicate,
-                    statistics,
-                    resumeToken.toByteArray(),
-                    maxByteCount,
-                    executor)
-                .readPage());
+            new InheritedStatistics(sources, store)
+                .scanFiles(
+                    predicate, statistics, resumeToken.toByteArray(), maxByteCount, executor));
   }
 
   /**
@@ -177,7 +171,13 @@ public final class FileIndex {
         .map(
             indexes ->
                 new DeltaScan(predicate, statistics, sources.specs(), store, executor)
-                    .scanChanges(indexes, baseVersion))
+                    .scanChanges(indexes, baseVersion)
+                    .thenCompose(
+                        delta ->
+                            delta.isEmpty()
+                                ? CompletableFuture.completedFuture(delta)
+                                : new InheritedStatistics(sources, store)
+                                    .completeDelta(delta.get(), predicate, statistics)))
         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
   }
 
@@ -222,6 +222,15 @@ public final class FileIndex {
         store,
         files.size() > TaskDispatcher.MAX_INLINE_FILE_COUNT / 4,
         () -> new FileLookup(files, store).findAdditions(sources, statistics));
+  }
+
+  /** Returns live {@code files} in their order, with those of {@code statistics} that they omit. */
+  public CompletableFuture<List<DataFile>> completeFiles(
+      List<DataFile> files, StatisticsSelection statistics) {
+    return TaskDispatcher.runUrgentTask(
+        store,
+        files.size() > TaskDispatcher.MAX_INLINE_FILE_COUNT / 4,
+        () -> new InheritedStatistics(sources, store).completeFiles(files, statistics));
   }
 
   /** Loads and verifies every part that is not cached, without its statistics columns. */

@@ -10,7 +10,6 @@ import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +23,8 @@ import java.util.stream.Collectors;
 final class FileLookup {
   private static final int LOAD_CONCURRENCY = 64;
   private static final int SLICE_FILE_COUNT = 128;
+
+  private record Match(DataFile file, int storedIndex) {}
 
   private final DataFile[] files;
   private final AtomicIntegerArray netCounts;
@@ -65,40 +66,62 @@ final class FileLookup {
   /** Loads statistics only from a source whose body has one of the files. */
   private CompletableFuture<Void> collectAdditions(
       Source source, StatisticsSelection statistics, Map<DataFile, DataFile> additions) {
-    return source
-        .loadFiles(StatisticsSelection.NONE, store, LoadPriority.INTERACTIVE)
+    if (source instanceof StoredPart part && part.isNegated()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return loadAdditions(source, StatisticsSelection.NONE)
         .thenApply(body -> locateFiles(body.added()))
         .thenCompose(
-            indexes ->
-                indexes.isEmpty()
+            matches ->
+                matches.isEmpty()
                     ? CompletableFuture.completedFuture(null)
-                    : source
-                        .loadFiles(statistics, store, LoadPriority.INTERACTIVE)
+                    : loadAdditions(source, statistics)
                         .thenAccept(
-                            part ->
-                                indexes.forEach(
-                                    (file, index) ->
-                                        additions.put(
-                                            file,
-                                            statistics.projectFile(
-                                                part.added().describeFile(index))))));
+                            part -> describeMatches(source, part, matches, statistics, additions)));
   }
 
-  /** Maps each file to the index of a description with its content in {@code stored}, if any. */
-  private Map<DataFile, Integer> locateFiles(SortedFiles stored) {
-    Map<DataFile, Integer> indexes = new HashMap<>();
-    int first =
-        stored.getFileCount() == 0 ? files.length : findIndex(stored.getFile(0).getSortKey());
-    for (DataFile file : Arrays.asList(files).subList(first, files.length)) {
-      int index = stored.findIndex(file.getSortKey());
-      if (index == stored.getFileCount()) {
-        break;
-      }
-      if (file.hasContentOf(stored.getFile(index))) {
-        indexes.put(file, index);
+  private CompletableFuture<FilePart> loadAdditions(Source source, StatisticsSelection statistics) {
+    return source instanceof TailSegment segment
+        ? segment.loadAdditions(store)
+        : source.loadFiles(statistics, store, LoadPriority.INTERACTIVE);
+  }
+
+  /** A description that omits statistics in its source yields to one that has them. */
+  private static void describeMatches(
+      Source source,
+      FilePart part,
+      List<Match> matches,
+      StatisticsSelection statistics,
+      Map<DataFile, DataFile> additions) {
+    for (Match match : matches) {
+      DataFile addition = part.added().describeFile(match.storedIndex());
+      if (source.getLayout() == PartLayout.ROWS && addition.omitsStatistics()) {
+        additions.putIfAbsent(match.file(), statistics.projectFile(addition));
+      } else {
+        additions.put(match.file(), statistics.projectFile(addition));
       }
     }
-    return indexes;
+  }
+
+  /** Finds a description with each file's content in {@code stored}, and skips the gaps of both. */
+  private List<Match> locateFiles(SortedFiles stored) {
+    List<Match> matches = new ArrayList<>();
+    for (int fileIndex = 0; fileIndex < files.length; ) {
+      int storedIndex = stored.findIndex(files[fileIndex].getSortKey());
+      if (storedIndex == stored.getFileCount()) {
+        break;
+      }
+      DataFile next = stored.getFile(storedIndex);
+      fileIndex =
+          IndexSearch.findNext(
+              fileIndex, files.length, index -> files[index].compareSortKeys(next) >= 0);
+      for (; fileIndex < files.length && files[fileIndex].compareSortKeys(next) == 0; fileIndex++) {
+        if (files[fileIndex].hasContentOf(next)) {
+          matches.add(new Match(files[fileIndex], storedIndex));
+        }
+      }
+    }
+    return matches;
   }
 
   /**

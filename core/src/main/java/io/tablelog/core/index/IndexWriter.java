@@ -55,21 +55,22 @@ final class IndexWriter {
   }
 
   private CompletableFuture<Void> runJobs(List<MergeJob> jobs, int concurrency) {
-    return Futures.mapConcurrently(jobs, concurrency, job -> job.writeOutput(layout, writer))
+    return Futures.mapConcurrently(
+            jobs,
+            concurrency,
+            job -> job.writeOutput(layout, writer, new InheritedStatistics(sources, store)))
         .thenAccept(outputs -> outputs.forEach(parts::addAll));
   }
 
   private CompletableFuture<Boolean> rewriteNextPage(int tier) {
     int pageByteCount = (int) (IndexSegments.computeWorkingByteCount(store) / 4);
-    return new PageScan(
-            sources,
-            store,
+    return new InheritedStatistics(sources, store)
+        .scanFiles(
             BoundPredicate.ALWAYS_TRUE,
             StatisticsSelection.ALL,
             rewritePosition,
             pageByteCount,
             store.getScheduler().getBackgroundExecutor()::execute)
-        .readPage()
         .thenCompose(page -> TaskDispatcher.runInBackground(store, () -> writePage(page, tier)));
   }
 

@@ -1,5 +1,7 @@
 package io.tablelog.core.index;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.PartReference;
 import io.tablelog.core.part.LoadPriority;
@@ -17,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
  * @param keepsTier whether the output has {@code tier} whatever its size
  */
 record MergeJob(List<? extends Source> inputs, List<KeyRange> ranges, int tier, boolean keepsTier) {
+  private static final int COMPLETION_CONCURRENCY = 2;
+
   /** Returns the tier of consecutive {@code parts}. */
   static int chooseTier(List<FilePart> parts, int minimumTier, PartStore store) {
     long byteCount = parts.stream().mapToLong(FilePart::getEncodedByteCount).sum();
@@ -24,7 +28,8 @@ record MergeJob(List<? extends Source> inputs, List<KeyRange> ranges, int tier, 
     return sizeTier < MergePlanner.FIRST_LARGE_TIER ? sizeTier : Math.max(sizeTier, minimumTier);
   }
 
-  CompletableFuture<List<PartReference>> writeOutput(PartLayout layout, PartWriter writer) {
+  CompletableFuture<List<PartReference>> writeOutput(
+      PartLayout layout, PartWriter writer, InheritedStatistics inherited) {
     PartStore store = writer.getStore();
     return Futures.collectResults(inputs.stream().map(input -> loadInput(input, store)).toList())
         .thenCompose(
@@ -34,9 +39,38 @@ record MergeJob(List<? extends Source> inputs, List<KeyRange> ranges, int tier, 
                     true,
                     () -> mergeParts(parts, layout, store)))
         .thenCompose(
-            run ->
-                PartCodec.writeParts(
-                    run, keepsTier ? tier : chooseTier(run, tier, store), layout, writer));
+            run -> {
+              int runTier = keepsTier ? tier : chooseTier(run, tier, store);
+              return Iterables.any(run, inherited::isIncomplete)
+                  ? writeCompleted(run, runTier, layout, writer, inherited)
+                  : PartCodec.writeParts(run, runTier, layout, writer);
+            });
+  }
+
+  /** Completes few parts at a time, because statistics can multiply their size. */
+  private CompletableFuture<List<PartReference>> writeCompleted(
+      List<FilePart> run,
+      int runTier,
+      PartLayout layout,
+      PartWriter writer,
+      InheritedStatistics inherited) {
+    return Futures.mapConcurrently(
+            run,
+            COMPLETION_CONCURRENCY,
+            part ->
+                inherited
+                    .completePart(part, layout)
+                    .thenCompose(
+                        completed ->
+                            PartCodec.writeParts(
+                                completed,
+                                keepsTier
+                                    ? tier
+                                    : Math.max(
+                                        runTier, chooseTier(completed, tier, writer.getStore())),
+                                layout,
+                                writer)))
+        .thenApply(written -> ImmutableList.copyOf(Iterables.concat(written)));
   }
 
   /**

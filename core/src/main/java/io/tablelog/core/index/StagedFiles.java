@@ -36,13 +36,19 @@ public final class StagedFiles {
 
   /** Stages {@code files}, unless they fit inline. */
   public static CompletableFuture<StagedFiles> stageFiles(List<DataFile> files, PartWriter writer) {
+    return stageFiles(files, getMaxInlineByteCount(writer.getStore()), writer);
+  }
+
+  /** Stages {@code files}, unless they take at most {@code maxInlineByteCount}. */
+  public static CompletableFuture<StagedFiles> stageFiles(
+      List<DataFile> files, long maxInlineByteCount, PartWriter writer) {
     PartStore store = writer.getStore();
     return TaskDispatcher.runUrgentTask(
         store,
         files.size() > TaskDispatcher.MAX_INLINE_FILE_COUNT,
         () -> {
           long byteCount = files.stream().mapToLong(DataFile::getListedByteCount).sum();
-          if (byteCount <= getMaxInlineByteCount(store)) {
+          if (byteCount <= maxInlineByteCount) {
             return completedFuture(
                 new StagedFiles(FileSets.createInline(FileList.of(files)), List.of()));
           }

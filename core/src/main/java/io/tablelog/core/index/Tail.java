@@ -1,5 +1,6 @@
 package io.tablelog.core.index;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,6 +32,11 @@ final class Tail {
 
   PartSet getStagedParts() {
     return stagedParts;
+  }
+
+  /** Returns false only if every added file has its own statistics. */
+  boolean mayInheritStatistics() {
+    return Iterables.any(segments, TailSegment::mayInheritStatistics);
   }
 
   Tail appendChange(FileChange change) {

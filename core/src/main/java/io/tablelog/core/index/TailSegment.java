@@ -1,5 +1,6 @@
 package io.tablelog.core.index;
 
+import com.google.common.collect.Iterables;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.StatisticsSelection;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 
 /** The inline files of consecutive entries. They are sorted when first read, not when applied. */
 final class TailSegment implements Source {
@@ -17,10 +19,17 @@ final class TailSegment implements Source {
 
   private final ChangeIndex index;
   private final AtomicReference<CompletableFuture<FilePart>> files = new AtomicReference<>();
+  private final AtomicReference<CompletableFuture<FilePart>> additions = new AtomicReference<>();
+  private final boolean mayInheritStatistics;
 
   /** Wraps {@code changes}, which are in version order and not empty. */
   TailSegment(List<FileChange> changes) {
     index = new ChangeIndex(changes);
+    mayInheritStatistics = Iterables.any(changes, FileChange::mayInheritStatistics);
+  }
+
+  boolean mayInheritStatistics() {
+    return mayInheritStatistics;
   }
 
   ChangeIndex getIndex() {
@@ -51,7 +60,24 @@ final class TailSegment implements Source {
   @Override
   public CompletableFuture<FilePart> loadFiles(
       StatisticsSelection statistics, PartStore store, LoadPriority priority) {
-    CompletableFuture<FilePart> current = files.get();
+    return sortOnce(files, store, () -> sortChanges(store));
+  }
+
+  /**
+   * Returns the added files that have their own statistics, also those that the segment removes
+   * again, because a later description may inherit from them.
+   */
+  CompletableFuture<FilePart> loadAdditions(PartStore store) {
+    return getRemovedByteCount() == 0
+        ? loadFiles(StatisticsSelection.ALL, store, LoadPriority.INTERACTIVE)
+        : sortOnce(additions, store, this::sortAdditions);
+  }
+
+  private CompletableFuture<FilePart> sortOnce(
+      AtomicReference<CompletableFuture<FilePart>> result,
+      PartStore store,
+      Supplier<FilePart> sortFiles) {
+    CompletableFuture<FilePart> current = result.get();
     // A failure, such as a full heap, must not outlast its cause.
     if (current != null && !current.isCompletedExceptionally()) {
       return current;
@@ -61,12 +87,22 @@ final class TailSegment implements Source {
         start.thenCompose(
             unused ->
                 TaskDispatcher.computeUrgently(
-                    store, getByteCount() > MAX_INLINE_SORT_BYTE_COUNT, () -> sortChanges(store)));
-    if (!files.compareAndSet(current, created)) {
-      return loadFiles(statistics, store, priority);
+                    store, getByteCount() > MAX_INLINE_SORT_BYTE_COUNT, sortFiles));
+    if (!result.compareAndSet(current, created)) {
+      return sortOnce(result, store, sortFiles);
     }
     start.complete(null);
     return created;
+  }
+
+  private FilePart sortAdditions() {
+    List<DataFile> added = new ArrayList<>();
+    for (FileChange change : getChanges()) {
+      added.addAll(FileList.wrapTrusted(change.added().getInlineFiles().toByteArray()));
+    }
+    added.removeIf(DataFile::inheritsStatistics);
+    return new FilePart(
+        new SortedFiles(PartBuilder.sortFiles(added, false).slices()), SortedFiles.EMPTY);
   }
 
   private FilePart sortChanges(PartStore store) {

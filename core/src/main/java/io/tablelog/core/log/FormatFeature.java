@@ -13,12 +13,15 @@ import java.util.List;
 
 /**
  * A named addition to format version 2. A table gains it in the log object of the first request
- * that uses it, and keeps it. Only a committer that implements it can receive such a request.
+ * that uses it, or with {@link TableFormats#DEFAULT_FEATURES}, and keeps it. Only a committer that
+ * implements it can receive such a request.
  */
 public enum FormatFeature {
   PRIMARY_KEYS("primary-keys", Scope.WRITER),
   SEQUENCE_GROUPS("sequence-groups", Scope.WRITER),
   VECTOR_PARTS("vector-parts", Scope.READER),
+  ADDED_POSITIONS("added-positions", Scope.READER),
+  ATTEMPT_CHAINS("attempt-chains", Scope.WRITER),
   REQUIRED_BATCH_IDS("required-batch-ids", Scope.WRITER),
   PARTITION_TRANSFORMS("partition-transforms", Scope.APPENDER),
   PARTITION_EVOLUTION("partition-evolution", Scope.APPENDER),
@@ -63,7 +66,9 @@ public enum FormatFeature {
       case PRIMARY_KEYS -> definition.hasPrimaryKey();
       case SEQUENCE_GROUPS -> definition.getPrimaryKey().getSequenceGroupsCount() > 0;
       // The client declares it, and the committer checks that against the file list.
-      case VECTOR_PARTS -> false;
+      case VECTOR_PARTS, ADDED_POSITIONS -> false;
+      // The client declares it for a condition of its request.
+      case ATTEMPT_CHAINS -> false;
       case REQUIRED_BATCH_IDS -> TableProperties.requiresBatchId(definition);
       case PARTITION_TRANSFORMS ->
           definition.getPartitionSpecsCount() > 0
@@ -94,7 +99,7 @@ public enum FormatFeature {
 
   /** Returns the lowest format that has this feature. */
   public TableFormat toFormat() {
-    TableFormat.Builder format = TableFormats.CURRENT.toBuilder();
+    TableFormat.Builder format = TableFormats.VERSION_2.toBuilder();
     return scope == Scope.WRITER
         ? format.addWriterFeatures(storedName).build()
         : format.addReaderFeatures(storedName).build();

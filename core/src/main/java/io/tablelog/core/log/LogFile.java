@@ -5,21 +5,24 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.index.AddedPositions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * A decoded log object. The stored form is the magic number, the format version, the checksum of
  * the body, and the body.
  *
  * @param checksum that of the original body, also if {@code body} is redacted
- * @param byteCount the size of the stored form
+ * @param byteCount the size of the stored form if no entry were packed
  */
 public record LogFile(LogObject body, long checksum, int byteCount) {
 
@@ -43,8 +46,9 @@ public record LogFile(LogObject body, long checksum, int byteCount) {
         .filter(sequence -> key.equals(getKey(sequence)));
   }
 
-  /** Returns the stored form of {@code body}. */
-  public static byte[] encodeBody(LogObject body) {
+  /** Returns the stored form of {@code decoded}. */
+  public static byte[] encodeBody(LogObject decoded) {
+    LogObject body = convertChanges(decoded, AddedPositions::packChange);
     byte[] bytes = new byte[computeByteCount(body)];
     try {
       body.writeTo(CodedOutputStream.newInstance(bytes, BODY_OFFSET, body.getSerializedSize()));
@@ -58,8 +62,7 @@ public record LogFile(LogObject body, long checksum, int byteCount) {
     return bytes;
   }
 
-  /** Returns the length of the stored form of {@code body}. */
-  static int computeByteCount(LogObject body) {
+  private static int computeByteCount(LogObject body) {
     return BODY_OFFSET + body.getSerializedSize();
   }
 
@@ -69,7 +72,7 @@ public record LogFile(LogObject body, long checksum, int byteCount) {
         body.hasRedaction()
             ? body.getRedaction().getOriginalChecksum()
             : ByteBuffer.wrap(bytes).getLong(CHECKSUM_OFFSET);
-    return new LogFile(body, checksum, bytes.length);
+    return new LogFile(body, checksum, computeByteCount(body));
   }
 
   /**
@@ -112,7 +115,11 @@ public record LogFile(LogObject body, long checksum, int byteCount) {
     if (body.getSequence() != sequence) {
       throw new CorruptLogException(sequence, "holds sequence=" + body.getSequence());
     }
-    return describeBody(body, bytes);
+    try {
+      return describeBody(convertChanges(body, AddedPositions::unpackChange), bytes);
+    } catch (IllegalArgumentException e) {
+      throw new CorruptLogException(sequence, "cannot be parsed: " + e.getMessage());
+    }
   }
 
   public long getSequence() {
@@ -125,6 +132,22 @@ public record LogFile(LogObject body, long checksum, int byteCount) {
         .filter(LogRecord::hasEntry)
         .map(LogRecord::getEntry)
         .toList();
+  }
+
+  /** Applies {@code convert} to the entries that replace files, if the table packs those. */
+  private static LogObject convertChanges(LogObject body, UnaryOperator<DataChange> convert) {
+    if (!body.getReaderFeaturesList().contains(FormatFeature.ADDED_POSITIONS.getStoredName())) {
+      return body;
+    }
+    LogObject.Builder converted = null;
+    for (int index = 0; index < body.getRecordsCount(); index++) {
+      DataChange change = body.getRecords(index).getEntry().getData();
+      if (change.getReplacedFileCount() > 0) {
+        converted = converted != null ? converted : body.toBuilder();
+        converted.getRecordsBuilder(index).getEntryBuilder().setData(convert.apply(change));
+      }
+    }
+    return converted == null ? body : converted.build();
   }
 
   private static int getFormatVersion(LogObject body) {

@@ -50,7 +50,7 @@ public final class LogPacks {
         break;
       }
       files.add(file);
-      byteCount += Integer.BYTES + LogFile.computeByteCount(file.body());
+      byteCount += Integer.BYTES + file.byteCount();
     }
     if (files.isEmpty() || byteCount > MAX_BYTE_COUNT) {
       return completedFuture(null);
@@ -60,7 +60,8 @@ public final class LogPacks {
       byte[] bytes = LogFile.encodeBody(file.body());
       pack.putInt(bytes.length).put(bytes);
     }
-    return writeSlot(store, getKey(lastSequence), pack.array(), lastSequence - files.size() + 1)
+    byte[] copies = Arrays.copyOf(pack.array(), pack.position());
+    return writeSlot(store, getKey(lastSequence), copies, lastSequence - files.size() + 1)
         .thenAccept(isWritten -> {});
   }
 

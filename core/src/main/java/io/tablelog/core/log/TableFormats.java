@@ -6,12 +6,23 @@ import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.message.Capabilities;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.service.ServiceException;
+import java.util.List;
 import java.util.TreeSet;
 
 /** The format versions and features that this release implements, and the checks against them. */
 public final class TableFormats {
+  /** The format without any feature to which features can be added. */
+  public static final TableFormat VERSION_2 = TableFormat.newBuilder().setVersion(2).build();
+
+  /**
+   * The features that a table gets when it is created or upgraded. Writers use them by default, but
+   * only where the table has them, so that earlier releases can use it until its upgrade.
+   */
+  public static final List<FormatFeature> DEFAULT_FEATURES =
+      List.of(FormatFeature.ADDED_POSITIONS, FormatFeature.ATTEMPT_CHAINS);
+
   /** The format of new and upgraded tables. */
-  public static final TableFormat CURRENT = TableFormat.newBuilder().setVersion(2).build();
+  public static final TableFormat CURRENT = addFeatures(VERSION_2, DEFAULT_FEATURES);
 
   /** What this release implements. */
   public static final Capabilities CAPABILITIES =
@@ -47,6 +58,20 @@ public final class TableFormats {
         .addAllReaderFeatures(new TreeSet<>(both.getReaderFeaturesList()))
         .addAllWriterFeatures(new TreeSet<>(both.getWriterFeaturesList()))
         .build();
+  }
+
+  /** Returns the lowest format that includes {@code format} and {@code features}. */
+  public static TableFormat addFeatures(TableFormat format, Iterable<FormatFeature> features) {
+    TableFormat merged = format;
+    for (FormatFeature feature : features) {
+      merged = mergeFormats(merged, feature.toFormat());
+    }
+    return merged;
+  }
+
+  /** Returns whether {@code format} has the version and all features of {@code other}. */
+  public static boolean includesFormat(TableFormat format, TableFormat other) {
+    return mergeFormats(format, other).equals(format);
   }
 
   /** Returns the failure of a request whose committer cannot enforce one of its requirements. */

@@ -109,7 +109,8 @@ class FormatVersionTest {
     TestTable table = new TestTable();
     List<DataFile> files = table.createFiles(1, 2);
     table.commitRequest(table.createAppend("stream", 1, files));
-    appendFutureObject(table, TableFormats.CURRENT.toBuilder().addWriterFeatures("future").build());
+    appendFutureObject(
+        table, TableFormats.VERSION_2.toBuilder().addWriterFeatures("future").build());
     TableEngine engine = table.startEngine("");
 
     assertThat(TestTable.scanFiles(engine, 2)).isEqualTo(files);
@@ -134,7 +135,7 @@ class FormatVersionTest {
     CommitRequest.Builder refused = createFeatureAppend(table, 1).setRequiredDefinitionVersion(0);
     assertThat(table.commitRequest(refused).hasRefusal()).isTrue();
     assertThat(table.engine.confirmHead().join().getHeader().getFormat())
-        .isEqualTo(TableFormats.CURRENT);
+        .isEqualTo(TableFormats.VERSION_2);
 
     table.commitRequest(createFeatureAppend(table, 1));
     LogObject first = readHeadObject(table);
@@ -149,10 +150,10 @@ class FormatVersionTest {
 
   @Test
   void addsAWriterFeatureWhenBatchIdsBecomeRequired() {
-    assertThat(commitBatchIdProperty("false")).isEqualTo(TableFormats.CURRENT);
+    assertThat(commitBatchIdProperty("false")).isEqualTo(TableFormats.VERSION_2);
     assertThat(commitBatchIdProperty("true"))
         .isEqualTo(
-            TableFormats.CURRENT.toBuilder().addWriterFeatures("required-batch-ids").build());
+            TableFormats.VERSION_2.toBuilder().addWriterFeatures("required-batch-ids").build());
   }
 
   private static TableFormat commitBatchIdProperty(String value) {
@@ -206,7 +207,8 @@ class FormatVersionTest {
   @Test
   void stopsAtAnUnknownReaderFeature() {
     TestTable table = new TestTable();
-    appendFutureObject(table, TableFormats.CURRENT.toBuilder().addReaderFeatures("future").build());
+    appendFutureObject(
+        table, TableFormats.VERSION_2.toBuilder().addReaderFeatures("future").build());
 
     assertThatThrownBy(table::getVersion).hasMessageContaining("features=[future]");
   }
@@ -214,7 +216,7 @@ class FormatVersionTest {
   @Test
   void selectsTheDigestOfAnUnknownFieldByItsNumber() {
     TableHeader known =
-        TableHeader.newBuilder().setVersion(7).setFormat(TableFormats.CURRENT).build();
+        TableHeader.newBuilder().setVersion(7).setFormat(TableFormats.VERSION_2).build();
     StateDigest digest = computeDigest(known);
     TableHeader withWriterField = known.toBuilder().setUnknownFields(createField(64)).build();
 
@@ -269,7 +271,7 @@ class FormatVersionTest {
 
   private static void upgradeTable(TestTable table) {
     table.commitRequest(
-        TestTable.createRequest(LogRecord.newBuilder().setUpgradeFormat(TableFormats.CURRENT)));
+        TestTable.createRequest(LogRecord.newBuilder().setUpgradeFormat(TableFormats.VERSION_2)));
   }
 
   private static CommitResponse removeFile(TestTable table, DataFile file) {

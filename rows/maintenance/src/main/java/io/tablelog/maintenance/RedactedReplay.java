@@ -237,15 +237,28 @@ final class RedactedReplay {
 
   private void applyChange(
       Iterable<DataFile> added, Iterable<DataFile> removed, boolean isRedacted) {
-    for (DataFile file : removed) {
-      files.remove(FileRedaction.getContentHash(file));
-      redactedHashes.remove(FileRedaction.getContentHash(file));
-    }
+    Set<Long> addedHashes = new HashSet<>();
     for (DataFile file : added) {
+      long hash = FileRedaction.getContentHash(file);
+      addedHashes.add(hash);
+      DataFile previous = file.inheritsStatistics() ? files.get(hash) : null;
+      if (previous != null && !redactedHashes.contains(hash)) {
+        files.put(hash, previous.withAttributes(file.getAttributes()));
+        continue;
+      }
       // The copy does not keep the file's list reachable.
-      files.put(FileRedaction.getContentHash(file), DataFile.fromBytes(file.toBytes()));
-      if (isRedacted) {
-        redactedHashes.add(FileRedaction.getContentHash(file));
+      files.put(hash, DataFile.fromBytes(file.toBytes()));
+      if (isRedacted || previous != null) {
+        redactedHashes.add(hash);
+      } else {
+        redactedHashes.remove(hash);
+      }
+    }
+    for (DataFile file : removed) {
+      long hash = FileRedaction.getContentHash(file);
+      if (!addedHashes.contains(hash)) {
+        files.remove(hash);
+        redactedHashes.remove(hash);
       }
     }
   }

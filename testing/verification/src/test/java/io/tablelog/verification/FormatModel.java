@@ -1,19 +1,29 @@
 package io.tablelog.verification;
 
+import com.google.common.collect.Sets;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.TableDefinitionProto;
+import io.tablelog.core.log.FormatFeature;
+import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.schema.TableProperties;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Checks that a release of format version 1 can replay the log up to the upgrade, and no further.
  */
 final class FormatModel {
+  private static final Set<String> DEFAULT_FEATURES =
+      TableFormats.DEFAULT_FEATURES.stream()
+          .map(FormatFeature::getStoredName)
+          .collect(Collectors.toSet());
+
   private final EventLoop loop;
   private final Set<String> readerFeatures = new HashSet<>();
   private final Set<String> writerFeatures = new HashSet<>();
@@ -36,16 +46,23 @@ final class FormatModel {
 
   void applyRecord(LogRecord record, long headVersion) {
     List<String> addedFeatures = record.getUpgradeFormat().getReaderFeaturesList();
-    loop.checkInvariant(
-        addedFeatures.isEmpty() || (isUpgraded() && readerFeatures.addAll(addedFeatures)),
-        "a feature was added twice, or before the upgrade",
-        addedFeatures);
     List<String> addedWriterFeatures = record.getUpgradeFormat().getWriterFeaturesList();
-    for (String feature : addedWriterFeatures) {
+    if (record.hasUpgradeFormat()) {
+      // An upgrade names all default features, of which the table may have some.
+      boolean addsFeature =
+          Stream.of(
+                  readerFeatures.addAll(addedFeatures), writerFeatures.addAll(addedWriterFeatures))
+              .anyMatch(isAdded -> isAdded);
       loop.checkInvariant(
-          isUpgraded() && writerFeatures.add(feature),
-          "a writer feature was added twice, or before the upgrade",
-          feature);
+          addsFeature || !isUpgraded(), "the table was upgraded twice", record.getUpgradeFormat());
+      loop.checkInvariant(
+          isUpgraded() || DEFAULT_FEATURES.containsAll(Sets.union(readerFeatures, writerFeatures)),
+          "a feature was added before the upgrade",
+          record.getUpgradeFormat());
+      addedWriterFeatures.stream()
+          .filter(DEFAULT_FEATURES::contains)
+          .forEach(usedWriterFeatures::add);
+      lastOldVersion = Math.min(lastOldVersion, headVersion);
     }
     if (record.getRenewLease().hasEarlierPinnedVersion()) {
       usedWriterFeatures.add("earlier-pins");
@@ -66,10 +83,6 @@ final class FormatModel {
             || FileList.fromBytes(record.getEntry().getData().getAdded().getInlineFiles()).stream()
                 .allMatch(file -> file.listVectorParts().size() <= 1),
         "a vector of several parts precedes its feature");
-    if (record.hasUpgradeFormat() && addedFeatures.isEmpty() && addedWriterFeatures.isEmpty()) {
-      loop.checkInvariant(!isUpgraded(), "the table was upgraded twice", headVersion);
-      lastOldVersion = headVersion;
-    }
     boolean hasOldKind =
         record.getKindCase().getNumber() <= LogRecord.RECORD_CLEANUP_FIELD_NUMBER
             && record.getEntry().getChangeCase().getNumber() <= Entry.DROP_FIELD_NUMBER;

@@ -112,7 +112,7 @@ public final class FormatUpgrade {
   /** Yields false if {@code head} already has the current format. */
   public static CompletableFuture<Boolean> raiseFormatVersion(
       AsyncCatalog catalog, TableService service, String name, ReadResponse head) {
-    if (head.getFormat().getVersion() >= TableFormats.CURRENT.getVersion()) {
+    if (TableFormats.includesFormat(head.getFormat(), TableFormats.CURRENT)) {
       return completedFuture(false);
     }
     CommitRequest request =
@@ -141,10 +141,11 @@ public final class FormatUpgrade {
   }
 
   private static void checkMember(String address, ReadResponse head) {
-    if (!head.hasFormat()) {
+    if (!head.hasFormat() || !TableFormats.canWrite(head.getCapabilities(), TableFormats.CURRENT)) {
       throw new TablelogException(
-          "Server %s implements only format version 1; upgrade all servers first"
-              .formatted(address),
+          "Server %s implements only %s; upgrade all servers first"
+              .formatted(
+                  address, head.hasFormat() ? "an earlier release's features" : "format version 1"),
           null);
     }
   }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitOutcomeUnknownException;
 import io.tablelog.client.CommitRefusedException;
@@ -62,6 +63,9 @@ public final class PendingCommit {
 
   /** Stays 0 unless the table's format lets staged lists be amended. */
   private long maxUnstagedByteCount;
+
+  /** Whether the table lets a file that gets a new vector be added without its statistics. */
+  private boolean allowsAddedPositions;
 
   /** The additions, even cancelled ones, that had a path from another allocator. */
   private final List<DataFile> foreignAdditions = new ArrayList<>();
@@ -169,12 +173,13 @@ public final class PendingCommit {
     stagedAdditions = files;
   }
 
-  public synchronized void replaceVector(DataFile file, DeletionVector vector) {
+  public synchronized void replaceVector(
+      DataFile file, DeletionVector vector, StatisticsSelection readStatistics) {
     checkModifiable();
     List<DataFile> replacement = List.of(file.withDeletionVector(vector));
     boolean isNewFile = added.containsPath(file) && !removed.containsPath(file);
     if (!isNewFile) {
-      replaceRemovals(List.of(file));
+      replaceRemovals(List.of(allowsAddedPositions ? readStatistics.projectFile(file) : file));
       vectorReplacements.addFiles(replacement);
     }
     added.removeFiles(replacement);
@@ -283,6 +288,10 @@ public final class PendingCommit {
 
   public synchronized void allowAmendments() {
     maxUnstagedByteCount = StagedFiles.getMaxInlineByteCount(session.getParts());
+  }
+
+  public synchronized void allowAddedPositions() {
+    allowsAddedPositions = true;
   }
 
   public synchronized CompletableFuture<FileSet> stageRemovals() {
@@ -412,6 +421,9 @@ public final class PendingCommit {
           .getEntryBuilder()
           .setRowCounts(RowCountsCodec.encodeCounts(rowCounts));
     }
+    if (addsPositions()) {
+      request.addRequiredFeatures(FormatFeature.ADDED_POSITIONS.getStoredName());
+    }
     if (group != null) {
       checkState(
           group.batch().equals(batch), "The commit is a group, so it cannot be sent as %s", batch);
@@ -443,10 +455,7 @@ public final class PendingCommit {
     CompletableFuture<FileSet> additions =
         stagedAdditions != null
             ? CompletableFuture.completedFuture(stagedAdditions)
-            : createSet(
-                added,
-                maxAmendedByteCount,
-                files -> StatisticsLoader.completeFiles(session, files, template));
+            : createSet(added, maxAmendedByteCount, files -> describeAdditions(files, template));
     return additions.thenAcceptBoth(
         createSet(removed, maxAmendedByteCount, CompletableFuture::completedFuture),
         (addedSet, removedSet) ->
@@ -458,6 +467,36 @@ public final class PendingCommit {
                 .setRemoved(removedSet));
   }
 
+  private boolean addsPositions() {
+    return allowsAddedPositions && hasAddedVectors;
+  }
+
+  /** Omits the statistics of the files that get a new vector, and completes those of the others. */
+  private synchronized CompletableFuture<List<DataFile>> describeAdditions(
+      List<DataFile> files, CommitRequest request) {
+    if (!addsPositions()
+        || request.getRecord().getEntry().getData().getKind() == DataChange.Kind.RESTORE) {
+      return StatisticsLoader.completeFiles(session, files, DataFile::omitsStatistics, request);
+    }
+    Set<DataFile> replacements = Sets.newIdentityHashSet();
+    List<DataFile> described = new ArrayList<>(files);
+    described.replaceAll(
+        file -> {
+          DataFile replaced = removed.findFile(file);
+          if (replaced == null || !hasVector(file) || replaced.equals(file)) {
+            return file;
+          }
+          DataFile replacement = StatisticsSelection.NONE.projectFile(file);
+          replacements.add(replacement);
+          return replacement;
+        });
+    return StatisticsLoader.completeFiles(
+        session,
+        described,
+        file -> file.omitsStatistics() && !replacements.contains(file),
+        request);
+  }
+
   private CompletableFuture<FileSet> createSet(
       PendingFiles files,
       long maxAmendedByteCount,
@@ -467,9 +506,17 @@ public final class PendingCommit {
         .callForCommit(
             () -> {
               synchronized (this) {
-                return files.createSet(maxAmendedByteCount, describeFiles);
+                return files.createSet(getMaxInlineByteCount(), maxAmendedByteCount, describeFiles);
               }
             });
+  }
+
+  /**
+   * The log packs added positions, so more of them fit inline. Two sets and a group fit a record.
+   */
+  private long getMaxInlineByteCount() {
+    long byteCount = StagedFiles.getMaxInlineByteCount(session.getParts());
+    return addsPositions() ? byteCount * 7 / 2 : byteCount;
   }
 
   private synchronized Stream<String> streamNewPaths(DataFile addition) {

@@ -83,21 +83,26 @@ final class PendingFiles {
   /**
    * Returns the set of the current files.
    *
+   * @param maxInlineByteCount the size above which files are staged
    * @param maxAmendedByteCount all files are staged again if the difference is larger than this
    * @param describeFiles gives files the form in which they are logged
    */
   CompletableFuture<FileSet> createSet(
+      long maxInlineByteCount,
       long maxAmendedByteCount,
       Function<List<DataFile>, CompletableFuture<List<DataFile>>> describeFiles) {
     if (staged == null
         || staged.isCompletedExceptionally()
-        || estimateAmendedByteCount() > maxAmendedByteCount) {
+        || estimateAmendedByteCount() > maxAmendedByteCount
+        || exceedsInlineLimit(staged, maxInlineByteCount, maxAmendedByteCount)) {
       withdrawn.clear();
       unstaged.clear();
       descriptions.clear();
       staged =
           Futures.callOperation(() -> describeFiles.apply(listFiles()))
-              .thenCompose(described -> StagedFiles.stageFiles(described, createWriter.get()));
+              .thenCompose(
+                  described ->
+                      StagedFiles.stageFiles(described, maxInlineByteCount, createWriter.get()));
     }
     NavigableSet<DataFile> withdrawnNow = new TreeSet<>(withdrawn);
     List<DataFile> unstagedNow = List.copyOf(unstaged);
@@ -119,6 +124,16 @@ final class PendingFiles {
   private DataFile findDescription(DataFile file) {
     DataFile described = descriptions.getOrDefault(file, file);
     return described.hasContentOf(file) ? described : file;
+  }
+
+  /** An inline set and its amendments are in the same record. */
+  private boolean exceedsInlineLimit(
+      CompletableFuture<StagedFiles> base, long maxInlineByteCount, long maxAmendedByteCount) {
+    long baseByteCount =
+        base.isDone() ? base.join().getSet().getInlineFiles().size() : maxInlineByteCount;
+    long amendedByteCount = estimateAmendedByteCount();
+    return amendedByteCount > 0
+        && baseByteCount + amendedByteCount > Math.max(maxInlineByteCount, maxAmendedByteCount);
   }
 
   private long estimateAmendedByteCount() {

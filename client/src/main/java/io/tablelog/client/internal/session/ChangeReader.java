@@ -21,7 +21,11 @@ import io.tablelog.core.message.ChangesResponse;
 import io.tablelog.core.message.TimestampedEntry;
 import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.runtime.Futures;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -98,11 +102,9 @@ public final class ChangeReader {
             entries,
             LOAD_CONCURRENCY,
             entry ->
-                loadChange(
-                    entry,
-                    entry.getEntry().getVersion() > baselineVersion
-                        ? predicate
-                        : BoundPredicate.ALWAYS_TRUE))
+                entry.getEntry().getVersion() > baselineVersion
+                    ? loadChange(entry, predicate).thenApply(ChangeReader::pairReplacements)
+                    : loadChange(entry, BoundPredicate.ALWAYS_TRUE))
         .thenCompose(
             changes ->
                 page.hasBaseline()
@@ -237,6 +239,30 @@ public final class ChangeReader {
                 .thenCompose(
                     removed -> pruneRemovals(removed, predicate, entry.getEntry().getVersion())),
             (added, removed) -> new Change(HistoryEntry.of(entry), added, removed));
+  }
+
+  /**
+   * Pairs the files that got deleted positions with their removed descriptions. Such a file has no
+   * statistics, so it matches a predicate exactly if that description does, and takes its
+   * statistics.
+   */
+  private static Change pairReplacements(Change change) {
+    if (change.entry().kind() == HistoryEntry.Kind.RESTORE
+        || change.addedFiles().stream().noneMatch(DataFile::inheritsStatistics)) {
+      return change;
+    }
+    Map<DataFile, DataFile> replacedFiles = new TreeMap<>(DataFile::compareSortKeys);
+    change.removedFiles().forEach(file -> replacedFiles.put(file, file));
+    List<DataFile> added = new ArrayList<>(change.addedFiles().size());
+    for (DataFile file : change.addedFiles()) {
+      if (file.inheritsStatistics()) {
+        Optional.ofNullable(replacedFiles.get(file))
+            .ifPresent(replaced -> added.add(file.withStatisticsOf(replaced)));
+      } else {
+        added.add(file);
+      }
+    }
+    return new Change(change.entry(), added, change.removedFiles());
   }
 
   /** Applies {@code predicate} to the statistics that the removals of {@code version} omit. */

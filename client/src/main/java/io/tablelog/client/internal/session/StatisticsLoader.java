@@ -27,14 +27,17 @@ public record StatisticsLoader(TableSession session, StatisticsSelection statist
 
   /** Completes the statistics of the files that {@code request} restores, or gives a new vector. */
   public static CompletableFuture<List<DataFile>> completeFiles(
-      TableSession session, List<DataFile> files, CommitRequest request) {
+      TableSession session,
+      List<DataFile> files,
+      Predicate<DataFile> isIncomplete,
+      CommitRequest request) {
     long restoredVersion = request.getRecord().getEntry().getData().getRestoredVersion();
     long version = restoredVersion != 0 ? restoredVersion : request.getReadVersion();
     return new StatisticsLoader(session, StatisticsSelection.ALL, version)
-        .loadStatistics(files, DataFile::omitsStatistics)
+        .loadStatistics(files, isIncomplete)
         .thenCompose(
             loaded ->
-                Iterables.any(loaded, DataFile::omitsStatistics)
+                loaded.stream().anyMatch(isIncomplete)
                     // This read fails if the version has expired. Otherwise the statistics were
                     // lost
                     // with a baseline, or the committer refuses the file.
