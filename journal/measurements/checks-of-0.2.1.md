@@ -22,4 +22,4 @@ An earlier run of renames without servers, at cb78466b, reported one unexpected 
 
 ## Simulation
 
-9,000 seeds passed. Of 1,500 seeds with groups, [one failed](../bugs/open/cleanup-leaves-metadata-of-group-lease.md). The longest run is older: seeds 4,000,000 to 4,099,999 passed at 19fba9a8.
+9,000 seeds passed. Of 1,500 seeds with groups, [one failed](../bugs/0.3.0/cleanup-leaves-metadata-of-group-lease.md). The longest run is older: seeds 4,000,000 to 4,099,999 passed at 19fba9a8.

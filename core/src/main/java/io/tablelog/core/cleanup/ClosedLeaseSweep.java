@@ -105,7 +105,9 @@ final class ClosedLeaseSweep {
     return lease.hasPinnedVersion()
         || lease.getDataKeyDigest() == 0
         || lease.getConsumedUploadRangesCount() > 2
-        || !listing.unconsumed().isEmpty();
+        || !listing.unconsumed().isEmpty()
+        // A group withdrew files after a refusal, and with them any list that it had staged.
+        || !listing.matchesDigest();
   }
 
   private synchronized void classifyObjects(List<ObjectInfo> objects, Listing listing) {
