@@ -3,6 +3,10 @@ package io.tablelog.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tablelog.client.BatchId;
+import io.tablelog.client.Table;
+import io.tablelog.sequencer.ChangeBatch;
+import io.tablelog.sequencer.KeyedTable;
 import java.util.List;
 import java.util.Map;
 import org.apache.spark.sql.Dataset;
@@ -41,6 +45,42 @@ final class KeyedFeedTest extends StreamFixture {
     assertThat(formatRows(feed.selectExpr("tag", "_change_type")))
         .containsExactlyInAnyOrder("x,update_postimage", "null,delete", "null,delete", "c,insert");
     assertThat(feed.count()).isEqualTo(expected.size());
+  }
+
+  @Test
+  void countsOnlyTheNewFilesOfUpsertsTowardsAMicroBatch() throws Exception {
+    runSql(
+        "CREATE TABLE keyed (id INT, tag STRING) TBLPROPERTIES ('primary-key' = 'id')",
+        "CREATE TABLE log (id INT)");
+    for (int fileIndex = 0; fileIndex < 6; fileIndex++) {
+      runSql(
+          "INSERT INTO keyed SELECT id * 6 + %d, 'a' FROM range(0, 20, 1, 1)".formatted(fileIndex));
+    }
+    Table table = catalog.loadTable("keyed");
+    long firstVersion = table.getSnapshot().getVersion() + 1;
+    for (int batchNumber = 0; batchNumber < 3; batchNumber++) {
+      var changes = ChangeBatch.builder(table.getDefinition());
+      for (int id = batchNumber * 6; id < batchNumber * 6 + 6; id++) {
+        changes.addUpsert(Map.of("id", id, "tag", "b"));
+      }
+      KeyedTable.of(table).commitBatch(changes.build(), BatchId.of("writer", batchNumber));
+    }
+    long logVersion = getVersion("log");
+
+    runStream(
+        spark
+            .readStream()
+            .options(OPTIONS)
+            .option("startingVersion", firstVersion)
+            .option("maxFilesPerTrigger", 5)
+            .table("keyed")
+            .select("id"),
+        "log",
+        "checkpoint",
+        Map.of());
+
+    assertThat(queryRows("TABLE log")).hasSize(18);
+    assertThat(getVersion("log")).isEqualTo(logVersion + 1);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.tablelog.spark.read;
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.client.Snapshot;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.RowCounts;
 import io.tablelog.core.schema.Field;
 import io.tablelog.jobs.feed.ChangeFeed;
 import io.tablelog.jobs.feed.StoredNames;
@@ -19,10 +20,19 @@ record FeedContent(TableVersion plannedVersion, List<Field> keyColumns) implemen
     return false;
   }
 
-  /** The log has no totals of changed rows, so these are upper bounds. */
+  /**
+   * A group of upserts removes and adds each file that it gives deleted positions, and the feed
+   * opens such a file once for many commits. Any other commit counts with its whole files.
+   */
   @Override
   public void admitCommit(HistoryEntry entry, MicroBatchBudget budget) {
-    if (entry.kind() != HistoryEntry.Kind.COMPACTION) {
+    if (!entry.members().isEmpty() && entry.rowCounts().isPresent()) {
+      RowCounts counts = entry.rowCounts().get();
+      budget.subtractInput(
+          Math.max(1, entry.added().fileCount() - entry.removed().fileCount()),
+          Math.max(0, entry.added().byteCount() - entry.removed().byteCount()),
+          counts.insertedRowCount() + counts.updatedRowCount() + counts.deletedRowCount());
+    } else if (entry.kind() != HistoryEntry.Kind.COMPACTION) {
       budget.subtractInput(
           Math.max(entry.added().fileCount(), entry.removed().fileCount()),
           Math.max(entry.added().byteCount(), entry.removed().byteCount()),
