@@ -3,6 +3,7 @@ import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
 import io.tablelog.data.DataEngine;
 import io.tablelog.data.input.RowSource;
+import io.tablelog.enginebench.workload.KeyType;
 import io.tablelog.enginebench.workload.SourceRow;
 import io.tablelog.sequencer.KeyedTable;
 import java.util.Arrays;
@@ -86,7 +87,7 @@ public final class BatchSizes {
 
   private static List<Object> createRow(long number, int day) {
     long userId = computeUserId(number);
-    return new SourceRow(day, 0, userId, 0, userId % Integer.MAX_VALUE).createValues();
+    return new SourceRow(day, 0, userId, 0, userId % Integer.MAX_VALUE).createValues(KeyType.BIGINT);
   }
 
   /** Reports the second half of the rounds; the first half warms the JVM. */

@@ -15,6 +15,7 @@
   <description>Runs the main job on real rows, on Tablelog, Iceberg and Delta Lake.</description>
 
   <properties>
+    <argLine>-Xmx2g -XX:TieredStopAtLevel=1 --add-opens=java.base/java.nio=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED</argLine>
     <maven.install.skip>true</maven.install.skip>
     <maven.deploy.skip>true</maven.deploy.skip>
   </properties>

@@ -2,9 +2,11 @@ package io.tablelog.enginebench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Lists;
 import io.tablelog.enginebench.check.Commit;
 import io.tablelog.enginebench.workload.Columns;
 import io.tablelog.enginebench.workload.Deployment;
+import io.tablelog.enginebench.workload.KeyShape;
 import io.tablelog.enginebench.workload.StreamLoad.UpsertApi;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -17,6 +19,8 @@ import java.util.Map;
 
 /** An unpacked release archive. The benchmark uses only its documented commands and jars. */
 record Archive(Path directory) {
+  record TableTotals(long rowCount, long byteCount) {}
+
   /** Returns the best way in which this release upserts. */
   UpsertApi findUpsertApi() throws IOException {
     try (DirectoryStream<Path> jars =
@@ -25,15 +29,25 @@ record Archive(Path directory) {
     }
   }
 
-  void createKeyedTable(Deployment deployment, String name)
+  void createKeyedTable(Deployment deployment, String name, KeyShape shape)
       throws IOException, InterruptedException {
-    runCommand(
-        deployment.environment(),
-        "create",
-        name,
-        "--schema=" + Columns.formatSchema(),
-        "--partition-by=day",
-        "--primary-key=" + String.join(",", Columns.KEY_COLUMNS));
+    List<String> arguments =
+        Lists.newArrayList(
+            "create",
+            name,
+            "--schema=" + Columns.formatSchema(shape.type()),
+            "--partition-by=day",
+            "--primary-key=" + String.join(",", shape.listKeyColumns()));
+    if (shape.hasSequenceColumn()) {
+      arguments.add("--sequence-column=revision");
+    }
+    runCommand(deployment.environment(), arguments.toArray(String[]::new));
+  }
+
+  TableTotals readTotals(Deployment deployment) throws IOException, InterruptedException {
+    JsonNode table = runCommand(deployment.environment(), "describe", Deployment.TABLE);
+    return new TableTotals(
+        table.required("row_count").asLong(), table.required("byte_count").asLong());
   }
 
   List<Commit> readHistory(Deployment deployment) throws IOException, InterruptedException {

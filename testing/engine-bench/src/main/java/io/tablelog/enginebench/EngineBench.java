@@ -10,6 +10,7 @@ import io.tablelog.enginebench.spark.IcebergFormat;
 import io.tablelog.enginebench.spark.TableFormat;
 import io.tablelog.enginebench.spark.TablelogFormat;
 import io.tablelog.enginebench.workload.Deployment;
+import io.tablelog.enginebench.workload.MergeOverlap;
 import io.tablelog.enginebench.workload.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -99,13 +100,18 @@ public final class EngineBench implements Callable<Integer> {
   /** Returns a parser whose defaults are those of the preset that {@code arguments} name. */
   static CommandLine createCommandLine(String... arguments) {
     EngineBench firstPass = new EngineBench();
-    CommandLine presetParser = new CommandLine(firstPass).setCaseInsensitiveEnumValuesAllowed(true);
+    CommandLine presetParser = createParser(firstPass);
     // The second pass reports the errors.
     presetParser.getCommandSpec().parser().collectErrors(true);
     presetParser.parseArgs(arguments);
-    return new CommandLine(new EngineBench())
-        .setCaseInsensitiveEnumValuesAllowed(true)
+    return createParser(new EngineBench())
         .setDefaultValueProvider(firstPass.preset.createDefaultProvider());
+  }
+
+  private static CommandLine createParser(EngineBench command) {
+    return new CommandLine(command)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(ScheduledOutage.class, ScheduledOutage::parseText);
   }
 
   @Override
@@ -157,7 +163,25 @@ public final class EngineBench implements Callable<Integer> {
         formatNames.equals(List.of(FormatName.TABLELOG))
             || (load.upserterCount == 0 && load.faults.isEmpty()),
         "--upserters and --faults need --format tablelog");
-    checkArgument(load.faults.isEmpty() || clusterFile == null, "--faults excludes --cluster");
+    checkArgument(
+        (formatNames.equals(List.of(FormatName.TABLELOG)) && !timesStatements && !runsLongMerge)
+            || (load.coldFileCount == 0
+                && load.filesPerDay == 1
+                && load.mergeOverlap == MergeOverlap.KEYS
+                && load.feedConsumerCount == 0
+                && load.lookupsPerSecond == 0
+                && load.outages.isEmpty()),
+        "--cold-files, --files-per-day, --merge-overlap, --feed-consumers, --lookups-per-second and"
+            + " --outage need --format tablelog, and exclude --statements and --long-merge");
+    checkArgument(
+        load.faults.isEmpty() || clusterFile == null,
+        "With --cluster, use --outage in place of --faults");
+    checkArgument(load.outages.isEmpty() || clusterFile != null, "--outage needs --cluster");
+    checkArgument(
+        load.outages.stream()
+            .flatMap(outage -> outage.machineIndexes().stream())
+            .allMatch(index -> index < machineCount),
+        "The machines of --outage must be below --machine-count");
     checkArgument(
         load.upserterCount > 0
             || Collections.disjoint(
@@ -178,7 +202,7 @@ public final class EngineBench implements Callable<Integer> {
       Path directory,
       Settings settings)
       throws IOException, InterruptedException {
-    Deployment deployment = cluster.toDeployment(directory);
+    Deployment deployment = cluster.toDeployment(directory).withIcebergFormat(load.icebergFormat);
     if (timesStatements) {
       return compareStatements(deployment, settings);
     }

@@ -38,7 +38,7 @@ record FaultInjector(
    * @param firstReadyOffsetMs when the first of its processes was ready again
    * @param endOffsetMs when all of them were
    */
-  record Outage(Fault fault, long startOffsetMs, long firstReadyOffsetMs, long endOffsetMs) {}
+  record Outage(String fault, long startOffsetMs, long firstReadyOffsetMs, long endOffsetMs) {}
 
   private record Targets(List<String> serverNames, List<WorkerProcess> workers) {}
 
@@ -143,7 +143,7 @@ record FaultInjector(
       Fault fault, Targets targets, long startOffsetMs, long firstReadyOffsetMs) {
     long endOffsetMs = getOffsetMs();
     targets.workers().forEach(worker -> worker.recordOutage(startOffsetMs, endOffsetMs));
-    return new Outage(fault, startOffsetMs, firstReadyOffsetMs, endOffsetMs);
+    return new Outage(fault.name(), startOffsetMs, firstReadyOffsetMs, endOffsetMs);
   }
 
   private List<ProcessHandle> listProcesses(Fault fault, Targets targets)

@@ -7,13 +7,19 @@ import org.jspecify.annotations.Nullable;
  * Percentiles of latencies. One that falls on a failed or unfinished call, or has no call, is null.
  */
 record LatencySummary(
-    int count, long failedCount, @Nullable Long p50Ms, @Nullable Long p99Ms, @Nullable Long maxMs) {
+    int count,
+    long failedCount,
+    @Nullable Long p50Ms,
+    @Nullable Long p90Ms,
+    @Nullable Long p99Ms,
+    @Nullable Long maxMs) {
   static LatencySummary summarizeLatencies(List<Double> latenciesMs) {
     List<Double> sorted = latenciesMs.stream().sorted().toList();
     return new LatencySummary(
         sorted.size(),
         sorted.stream().filter(latencyMs -> !Double.isFinite(latencyMs)).count(),
         findQuantile(sorted, 0.5),
+        findQuantile(sorted, 0.9),
         findQuantile(sorted, 0.99),
         findQuantile(sorted, 1));
   }

@@ -1,9 +1,14 @@
 package io.tablelog.enginebench;
 
+import io.tablelog.enginebench.dashboard.IcebergPlans;
 import io.tablelog.enginebench.dashboard.QueryEngine;
 import io.tablelog.enginebench.workload.Job;
+import io.tablelog.enginebench.workload.KeyShape;
+import io.tablelog.enginebench.workload.KeyType;
+import io.tablelog.enginebench.workload.MergeOverlap;
 import io.tablelog.enginebench.workload.Settings;
 import io.tablelog.enginebench.workload.StreamLoad;
+import io.tablelog.enginebench.workload.TableLayout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +21,37 @@ final class LoadOptions {
 
   @Option(names = "--days", description = "The number of partitions.")
   int dayCount = 100;
+
+  @Option(
+      names = "--files-per-day",
+      description = "The loaded files of each day. Compaction combines more than 10 small ones.")
+  int filesPerDay = 1;
+
+  @Option(
+      names = "--cold-files",
+      description = "Further files, 125 in a partition, which no job may read.")
+  int coldFileCount;
+
+  @Option(names = "--key-type", description = "The type of user_id: ${COMPLETION-CANDIDATES}.")
+  KeyType keyType = KeyType.BIGINT;
+
+  @Option(
+      names = "--key-without-partition",
+      description = "The key is only user_id, and a tenth of the upserts draws another day.")
+  boolean keyOmitsPartition;
+
+  @Option(
+      names = "--partial-upserts",
+      description = "Each upsert stream names half of the columns.")
+  boolean hasPartialUpserts;
+
+  @Option(
+      names = "--sequence-column",
+      description = "Order the changes by the column revision, and send a tenth of them late.")
+  boolean hasSequenceColumn;
+
+  @Option(names = "--delete-share", description = "The share of deletes in an upserted batch.")
+  double deleteShare;
 
   @Option(names = "--seconds", description = "How long the jobs run.")
   int durationSeconds = 180;
@@ -84,6 +120,23 @@ final class LoadOptions {
   @Option(names = "--merge-interval", description = "The seconds between each job's large merges.")
   int mergeIntervalSeconds = 60;
 
+  @Option(
+      names = "--merge-overlap",
+      description = "What the large merges share: ${COMPLETION-CANDIDATES}.")
+  MergeOverlap mergeOverlap = MergeOverlap.KEYS;
+
+  @Option(names = "--feed-consumers", description = "The processes that read the change feed.")
+  int feedConsumerCount;
+
+  @Option(names = "--lookups-per-second", description = "The rate of lookups by key.")
+  int lookupsPerSecond;
+
+  @Option(names = "--iceberg-format", description = "The format that Iceberg clients read: 2 or 3.")
+  int icebergFormat = 2;
+
+  @Option(names = "--plan-mode", description = "Who plans for them: ${COMPLETION-CANDIDATES}.")
+  IcebergPlans.PlanMode planMode = IcebergPlans.PlanMode.SERVER;
+
   @Option(names = "--plans-per-second", description = "The rate of Iceberg loads and plans.")
   int plansPerSecond = 200;
 
@@ -123,6 +176,14 @@ final class LoadOptions {
       description = "Inject these in turn from the middle third on: ${COMPLETION-CANDIDATES}.")
   List<Fault> faults = new ArrayList<>();
 
+  @Option(
+      names = "--outage",
+      paramLabel = "kill|pause:START:SECONDS[:MACHINE,...]",
+      description =
+          "With --cluster, report the batches beside an outage at START seconds, and apply it to"
+              + " the Java streams of these machines. Repeatable, in the order of START.")
+  List<ScheduledOutage> outages = new ArrayList<>();
+
   /** Throws {@link IllegalArgumentException} if an option is out of range. */
   Settings createSettings(StreamLoad.UpsertApi upsertApi) {
     if (writerProcessCount < 1 || upsertProcessCount < 1) {
@@ -134,6 +195,13 @@ final class LoadOptions {
     }
     if (restSeconds >= graceSeconds) {
       throw new IllegalArgumentException("--grace-seconds must exceed --rest-seconds");
+    }
+    if (feedConsumerCount < 0 || lookupsPerSecond < 0) {
+      throw new IllegalArgumentException(
+          "--feed-consumers and --lookups-per-second must not be negative");
+    }
+    if (icebergFormat != 2 && icebergFormat != 3) {
+      throw new IllegalArgumentException("--iceberg-format must be 2 or 3");
     }
     StreamLoad streams =
         new StreamLoad(
@@ -151,11 +219,14 @@ final class LoadOptions {
     return new Settings(
         rowCount,
         dayCount,
+        new TableLayout(filesPerDay, coldFileCount),
+        new KeyShape(keyType, keyOmitsPartition, hasPartialUpserts, hasSequenceColumn, deleteShare),
         streams,
         Duration.ofSeconds(durationSeconds),
         Duration.ofSeconds(graceSeconds),
         threadCount,
         Duration.ofSeconds(mergeIntervalSeconds),
+        mergeOverlap,
         runsOnlyStreams ? List.of() : List.copyOf(statementKinds));
   }
 }

@@ -65,17 +65,18 @@ final class LongMergeScenario {
     int processorCount = Runtime.getRuntime().availableProcessors();
     try (SparkSession spark = SparkTable.startSpark(deployment, List.of(format), processorCount)) {
       SparkTable table = new SparkTable(spark, format, Deployment.TABLE);
-      new SparkTable(spark, format, Deployment.WARM_UP_TABLE).createTable();
-      table.createTable();
+      new SparkTable(spark, format, Deployment.WARM_UP_TABLE)
+          .createTable(settings.keyShape().type());
+      table.createTable(settings.keyShape().type());
       try (processes) {
-        startWorker("loader", Assignment.ofDayLoader(deployment, settings), WRITER_CLASS_PATH)
+        startWorker("loader", Assignment.ofDayLoader(deployment, settings, 0, 1), WRITER_CLASS_PATH)
             .close();
         runJobs();
       }
       return LongMergeReport.createReport(
           new LongMergeReport.Observations(writers, merge, samples, outcomes, killedExecutorCounts),
           archive.readHistory(deployment),
-          RowDigest.readDigest(spark.newSession(), table.getFullName()));
+          RowDigest.readDigest(spark.newSession().table(table.getFullName())));
     }
   }
 

@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.iceberg.aws.s3.S3FileIO;
 import org.apache.iceberg.io.InputFile;
 
@@ -23,12 +25,27 @@ final class MachineGroup implements AutoCloseable {
   private final String location;
   private final int machineIndex;
   private final int machineCount;
+  private final Map<String, LatencySummary> phaseTimes = new LinkedHashMap<>();
+  private long phaseStartMs = System.currentTimeMillis();
 
   MachineGroup(Deployment deployment, int machineIndex, int machineCount) {
     this.location = deployment.peerLocation() + "/machines";
     this.machineIndex = machineIndex;
     this.machineCount = machineCount;
     storage.initialize(deployment.getIcebergFileIoProperties());
+  }
+
+  int getIndex() {
+    return machineIndex;
+  }
+
+  int getCount() {
+    return machineCount;
+  }
+
+  /** Returns the time that the machines needed for each phase so far, in order. */
+  Map<String, LatencySummary> getPhaseTimes() {
+    return phaseTimes;
   }
 
   /** Returns whether this machine creates the table and checks the run. */
@@ -44,7 +61,13 @@ final class MachineGroup implements AutoCloseable {
   /** Waits until all machines have reached {@code phase}, and returns when the last one did. */
   Instant waitForAll(String phase) throws IOException, InterruptedException {
     publishValue(phase, Instant.now().toEpochMilli());
-    return Instant.ofEpochMilli(Collections.max(gatherValues(phase, Long.class)));
+    List<Long> endTimesMs = gatherValues(phase, Long.class);
+    phaseTimes.put(
+        phase,
+        LatencySummary.summarizeLatencies(
+            endTimesMs.stream().map(endMs -> (double) Math.max(0, endMs - phaseStartMs)).toList()));
+    phaseStartMs = Collections.max(endTimesMs);
+    return Instant.ofEpochMilli(phaseStartMs);
   }
 
   void publishValue(String name, Object value) throws IOException {

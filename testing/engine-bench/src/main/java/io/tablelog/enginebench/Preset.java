@@ -12,12 +12,23 @@ enum Preset {
   UPSERTS("writers=0 upserters=300 streams-only=true"),
   MIXED("upserters=300"),
   TARGET_READS("jobs=type_2_merge,incremental_merge,insert_missing"),
+  FULL(
+      """
+      cold-files=5000000 upserters=300 upsert-processes=3 merge-interval=180
+      jobs=%sstream_merge,delete
+      """
+          .formatted("merge,".repeat(20))),
   LARGE(
       """
-      days=1000 active-days=1000 hot-share=0.6 batch-interval=5 peak-factor=3
-      writers=1800 append-rows=2500 append-keys=3000000 upserters=200 upsert-rows=2500
-      plans-per-second=1000 other-tables=10000 active-tables=300 table-servers=3
-      """),
+      rows=1000000000 days=1000 cold-files=5000000
+      active-days=1000 hot-share=0.6 batch-interval=5 peak-factor=3
+      writers=1800 append-rows=2500 append-keys=3000000
+      upserters=200 upsert-rows=2500 upsert-processes=3
+      jobs=%sstream_merge,delete merge-interval=180
+      plans-per-second=1000 other-tables=10000 active-tables=300
+      table-servers=3 profile=s3-throttled
+      """
+          .formatted("merge,".repeat(20))),
   SMOKE(
       """
       rows=40000 days=4 active-days=2 seconds=30

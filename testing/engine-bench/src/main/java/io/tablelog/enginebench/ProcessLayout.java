@@ -49,6 +49,11 @@ record ProcessLayout(
         divideJobs(Job.Kind.JAVA_WRITER, options.writerProcessCount, this::assignToJava));
     assignments.putAll(
         Role.UPSERTER, divideJobs(Job.Kind.UPSERT, options.upsertProcessCount, this::assignToJava));
+    assignments.put(
+        Role.PROBES, Assignment.ofTableProbes(deployment, settings, options.lookupsPerSecond));
+    for (int index = 0; index < options.feedConsumerCount; index++) {
+      assignments.put(Role.FEED, Assignment.ofFeedConsumer(deployment, index));
+    }
     if (options.otherTableCount > 0) {
       assignments.put(
           Role.OTHER_TABLES,
@@ -68,10 +73,12 @@ record ProcessLayout(
   private List<Assignment> assignPlans() {
     int rate = options.plansPerSecond;
     int processCount = IntMath.divide(rate, PLANS_PER_SECOND_PER_PROCESS, RoundingMode.CEILING);
-    boolean failsOver = !options.faults.isEmpty();
+    boolean failsOver = !options.faults.isEmpty() || !options.outages.isEmpty();
     return IntStream.range(0, processCount)
         .<Assignment>mapToObj(
-            index -> new IcebergPlans(deployment, settings, rate, index, processCount, failsOver))
+            index ->
+                new IcebergPlans(
+                    deployment, settings, rate, index, processCount, options.planMode, failsOver))
         .toList();
   }
 

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import io.tablelog.enginebench.worker.Sample;
+import io.tablelog.enginebench.workload.Job;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -16,6 +17,8 @@ final class ReportSummary {
   static final int MAX_LENGTH = 1790;
   private static final int MAX_MESSAGE_LENGTH = 140;
   private static final int MAX_VIOLATION_COUNT = 4;
+  private static final List<String> STREAM_GROUPS =
+      List.of(Job.Kind.JAVA_WRITER.getLabel(), Job.Kind.UPSERT.getLabel());
 
   private ReportSummary() {}
 
@@ -25,10 +28,25 @@ final class ReportSummary {
         "valid=%s violations=%d rows=%d upsert_api=%s"
             .formatted(
                 report.valid(), report.violations().size(), report.rowCount(), report.upsertApi()));
+    report.violations().stream()
+        .limit(MAX_VIOLATION_COUNT)
+        .forEach(violation -> lines.add(formatMessage(violation)));
     lines.add("p50/p99/max ms:");
     addLatencies(lines, "batch", report.batch());
     report.groups().forEach((group, summary) -> addLatencies(lines, group, summary));
     addLatencies(lines, "freshness", report.freshness());
+    report
+        .warmUp()
+        .forEach(
+            (group, summary) -> {
+              if (summary.failedCount() > 0 || STREAM_GROUPS.contains(group)) {
+                addLatencies(lines, "warm-up: " + group, summary);
+              }
+            });
+    for (String group : STREAM_GROUPS) {
+      addLatencies(lines, "beside merges: " + group, report.besideMerges().get(group));
+    }
+    addLatencies(lines, "merge after its first round", report.merges().afterFirstRound());
     report
         .queries()
         .forEach(
@@ -46,9 +64,13 @@ final class ReportSummary {
         "peak files: "
             + report.periods().stream().map(ScenarioReport.Period::peakFileCount).toList());
     addUsage(lines, report.usage());
-    report.violations().stream()
-        .limit(MAX_VIOLATION_COUNT)
-        .forEach(violation -> lines.add(formatMessage(violation)));
+    lines.add(
+        "$%s/million rows; bytes over the rows': all %s log %s; small hot files %s"
+            .formatted(
+                formatNumber("%.3f", report.dollarsPerMillionRows()),
+                formatNumber("%.1f", report.cost().writtenBytesOverRowBytes()),
+                formatNumber("%.2f", report.cost().logBytesOverRowBytes()),
+                formatNumber("%d", report.maxSmallFileCount())));
     report.errors().forEach((group, error) -> lines.add(formatMessage(group + ": " + error)));
     return Ascii.truncate(String.join("\n", lines), MAX_LENGTH, "...");
   }
@@ -62,8 +84,9 @@ final class ReportSummary {
     return "Not checked yet: " + String.join("; ", lines);
   }
 
-  private static void addLatencies(List<String> lines, String name, LatencySummary summary) {
-    if (summary.count() > 0) {
+  private static void addLatencies(
+      List<String> lines, String name, @Nullable LatencySummary summary) {
+    if (summary != null && summary.count() > 0) {
       lines.add(
           "%s %s/%s/%s n=%d%s"
               .formatted(
@@ -103,6 +126,10 @@ final class ReportSummary {
 
   private static String formatLatency(@Nullable Long latencyMs) {
     return Objects.toString(latencyMs, "inf");
+  }
+
+  private static String formatNumber(String format, @Nullable Number number) {
+    return number == null ? "-" : String.format(Locale.ROOT, format, number);
   }
 
   private static String formatRates(Map<String, Double> rates) {

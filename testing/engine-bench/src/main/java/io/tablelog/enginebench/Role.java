@@ -13,7 +13,9 @@ enum Role {
   FLINK,
   PLANS,
   QUERIES,
-  OTHER_TABLES;
+  OTHER_TABLES,
+  FEED,
+  PROBES;
 
   String getLabel() {
     return name().toLowerCase(Locale.ROOT);
@@ -22,7 +24,7 @@ enum Role {
   /** Returns the class path of a worker. */
   String getClassPath() {
     return switch (this) {
-      case WRITER, UPSERTER, OTHER_TABLES -> System.getenv("WRITER_CLASS_PATH");
+      case WRITER, UPSERTER, OTHER_TABLES, FEED, PROBES -> System.getenv("WRITER_CLASS_PATH");
       case FLINK -> System.getenv("FLINK_CLASS_PATH");
       default -> System.getProperty("java.class.path");
     };

@@ -38,10 +38,12 @@ final class RunMonitor {
               recorder.waitUntil(Duration.ZERO);
               Map<String, Double> startSeconds = processors.readProcessorSeconds();
               Map<String, Double> startCounts = storage.readRequestCounts();
+              Map<String, Double> startBytes = storage.readUploadedByteCounts();
               recorder.waitUntil(duration);
               return new ResourceUsage(
                   computeRates(startSeconds, processors.readProcessorSeconds(), duration),
                   computeRates(startCounts, storage.readRequestCounts(), duration),
+                  computeRates(startBytes, storage.readUploadedByteCounts(), duration),
                   idleRate);
             });
     threads.shutdown();

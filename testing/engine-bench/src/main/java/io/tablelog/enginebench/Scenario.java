@@ -4,8 +4,6 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.io.Closer;
 import io.tablelog.enginebench.FaultInjector.Outage;
-import io.tablelog.enginebench.check.Commit;
-import io.tablelog.enginebench.check.RowDigest;
 import io.tablelog.enginebench.spark.PeerFormat;
 import io.tablelog.enginebench.spark.SparkTable;
 import io.tablelog.enginebench.spark.TableFormat;
@@ -14,7 +12,6 @@ import io.tablelog.enginebench.worker.Sample;
 import io.tablelog.enginebench.worker.WorkerProcess;
 import io.tablelog.enginebench.workload.Deployment;
 import io.tablelog.enginebench.workload.Settings;
-import io.tablelog.enginebench.workload.StreamLoad;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,62 +39,52 @@ record Scenario(
     LoadOptions options) {
   private static final String SAMPLES = "samples";
 
-  /** Spark compiles a statement for each day, which takes over a minute for 1,000 days. */
-  private static final int MAX_SPARK_LOADED_DAY_COUNT = 100;
+  private static final String OUTAGES = "outages";
 
   /** Runs this machine's jobs. Only the coordinator returns a report. */
   Optional<ScenarioReport> runScenario() throws IOException, InterruptedException {
     int processorCount = Runtime.getRuntime().availableProcessors();
     try (SparkSession spark = SparkTable.startSpark(deployment, List.of(format), processorCount)) {
       SparkTable table = new SparkTable(spark, format, Deployment.TABLE);
-      if (machines.isCoordinator()) {
-        createTable(new SparkTable(spark, format, Deployment.WARM_UP_TABLE));
-        createTable(table);
-      }
-      finishPhase("created");
-      loadTable(table);
-      finishPhase("loaded");
+      double bytesPerRow = prepareTable(table);
       Optional<Measurements> measurements;
       try (Closer closer = Closer.create()) {
-        measurements = runWorkers(startWorkers(closer));
+        measurements = runWorkers(startWorkers(closer), bytesPerRow);
       }
+      finishPhase("stopped");
+
+      TableChecker checker = new TableChecker(archive, deployment, machines, settings, table);
       if (measurements.isEmpty()) {
+        checker.publishDigest();
+        finishPhase("checked");
         return Optional.empty();
       }
-
-      SparkSession reader = spark.newSession();
-      List<Commit> history =
-          format instanceof PeerFormat peer
-              ? peer.readHistory(reader, table.getFullName())
-              : archive.readHistory(deployment);
-      RowDigest digest = RowDigest.readDigest(reader, table.getFullName());
+      TableContents contents = checker.readContents();
+      finishPhase("checked");
       return Optional.of(
-          ScenarioReport.createReport(settings, measurements.get(), history, digest));
+          ScenarioReport.createReport(
+              settings, measurements.get(), contents, machines.getPhaseTimes()));
     }
   }
 
-  private void createTable(SparkTable table) throws IOException, InterruptedException {
-    StreamLoad streams = settings.streams();
-    if (streams.upserterCount() > 0 && streams.upsertApi() == StreamLoad.UpsertApi.CHANGE_BATCH) {
-      archive.createKeyedTable(deployment, table.name());
-    } else {
-      table.createTable();
+  /** Returns {@link Measurements#bytesPerRow}. */
+  private double prepareTable(SparkTable table) throws IOException, InterruptedException {
+    TableLoader loader = new TableLoader(archive, deployment, machines, settings);
+    if (machines.isCoordinator()) {
+      loader.createTable(new SparkTable(table.session(), format, Deployment.WARM_UP_TABLE));
+      loader.createTable(table);
     }
-  }
-
-  private void loadTable(SparkTable table) throws IOException {
-    if (format instanceof PeerFormat || settings.dayCount() <= MAX_SPARK_LOADED_DAY_COUNT) {
-      table.loadDays(settings, machines::ownsItem);
-    } else if (machines.isCoordinator()) {
-      try (WorkerProcess loader =
-          new WorkerProcess(
-              Assignment.ofDayLoader(deployment, settings),
-              Role.WRITER.getClassPath(),
-              deployment.environment(),
-              Path.of(deployment.directory(), "loader"))) {
-        loader.waitUntilReady();
-      }
+    finishPhase("created");
+    loader.loadRows(table);
+    finishPhase("loaded");
+    double bytesPerRow = 0;
+    if (machines.isCoordinator() && !(format instanceof PeerFormat)) {
+      bytesPerRow = (double) archive.readTotals(deployment).byteCount() / settings.rowCount();
     }
+    finishPhase("described");
+    loader.loadColdFiles();
+    finishPhase("cold_files");
+    return bytesPerRow;
   }
 
   private ListMultimap<Role, WorkerProcess> startWorkers(Closer closer) throws IOException {
@@ -124,11 +111,12 @@ record Scenario(
   }
 
   /** Runs the tasks of this machine. The coordinator returns the measurements of all machines. */
-  private Optional<Measurements> runWorkers(ListMultimap<Role, WorkerProcess> workers)
+  private Optional<Measurements> runWorkers(
+      ListMultimap<Role, WorkerProcess> workers, double bytesPerRow)
       throws IOException, InterruptedException {
     finishPhase("prepared");
     if (!machines.isCoordinator()) {
-      startTasks(workers);
+      injectOutages(workers, startTasks(workers));
       publishSamples(workers);
       return Optional.empty();
     }
@@ -143,7 +131,7 @@ record Scenario(
         new RunMonitor(storageMeter, processorMeter, start, settings.duration(), idleRate);
     List<Outage> outages =
         localCluster == null || options.faults.isEmpty()
-            ? List.of()
+            ? injectOutages(workers, start)
             : new FaultInjector(localCluster, workers, processorMeter, settings, start)
                 .injectFaults(options.faults);
     List<Sample> samples = new ArrayList<>(monitor.awaitProbeSamples());
@@ -151,12 +139,31 @@ record Scenario(
     publishSamples(workers);
     machines.gatherValues(SAMPLES, Sample[].class).forEach(part -> samples.addAll(List.of(part)));
     System.err.println(ReportSummary.formatUnchecked(samples, usage));
-    return Optional.of(new Measurements(start, samples, outages, usage));
+    return Optional.of(new Measurements(start, samples, outages, usage, bytesPerRow));
+  }
+
+  /** Returns each scheduled outage as the machine saw it whose processes were ready last. */
+  private List<Outage> injectOutages(ListMultimap<Role, WorkerProcess> workers, Instant start)
+      throws IOException, InterruptedException {
+    List<Outage> outages = new ArrayList<>();
+    for (ScheduledOutage outage : options.outages) {
+      outages.add(outage.injectOutage(machines.getIndex(), workers, settings, start));
+    }
+    machines.publishValue(OUTAGES, outages);
+    for (Outage[] observed : machines.gatherValues(OUTAGES, Outage[].class)) {
+      for (int index = 0; index < observed.length; index++) {
+        if (observed[index].endOffsetMs() > outages.get(index).endOffsetMs()) {
+          outages.set(index, observed[index]);
+        }
+      }
+    }
+    return outages;
   }
 
   private Instant startTasks(ListMultimap<Role, WorkerProcess> workers)
       throws IOException, InterruptedException {
     Instant start = finishPhase("ready").plusSeconds(3);
+    machines.publishValue("start", start.toEpochMilli());
     for (WorkerProcess worker : workers.values()) {
       worker.startTasks(start, settings);
     }

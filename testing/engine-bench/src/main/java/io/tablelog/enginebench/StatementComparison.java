@@ -1,5 +1,6 @@
 package io.tablelog.enginebench;
 
+import io.tablelog.enginebench.check.Commit;
 import io.tablelog.enginebench.check.RowDigest;
 import io.tablelog.enginebench.check.SerialExecution;
 import io.tablelog.enginebench.spark.SparkTable;
@@ -60,7 +61,7 @@ final class StatementComparison {
     List<SparkTable> tables = new ArrayList<>();
     for (TableFormat format : formats) {
       SparkTable table = new SparkTable(spark.newSession(), format, name);
-      table.createTable();
+      table.createTable(settings.keyShape().type());
       table.loadRows(settings);
       tables.add(table);
     }
@@ -68,18 +69,21 @@ final class StatementComparison {
   }
 
   private boolean timeStatements(List<SparkTable> tables) {
-    SerialExecution execution = new SerialExecution(settings);
+    List<Job> jobs = new ArrayList<>();
+    List<Commit> history = new ArrayList<>();
     for (Job.Kind kind : STATEMENTS) {
       Job job = new Job(settings, kind, STATEMENTS.indexOf(kind));
+      jobs.add(job);
       addStoredBytes(kind.getLabel(), tables, -1);
       for (int round = 0; round < WARM_UP_ROUND_COUNT + TIMED_ROUND_COUNT; round++) {
         long batchNumber = round;
         timeRound(kind.getLabel(), tables, round, table -> table.runBatch(job, batchNumber));
-        execution.applyStatement(job, batchNumber);
+        history.add(new Commit(history.size(), job.getName(), batchNumber, 0, 0, 0));
       }
       addStoredBytes(kind.getLabel(), tables, 1);
     }
-    return readDigests(tables).equals(List.of(execution.computeDigest()));
+    return readDigests(tables)
+        .equals(List.of(SerialExecution.executeHistory(jobs, history).getDigest()));
   }
 
   private boolean timeScans(List<SparkTable> tables) {
@@ -128,7 +132,7 @@ final class StatementComparison {
 
   private static List<RowDigest> readDigests(List<SparkTable> tables) {
     return tables.stream()
-        .map(table -> RowDigest.readDigest(table.session(), table.getFullName()))
+        .map(table -> RowDigest.readDigest(table.session().table(table.getFullName())))
         .distinct()
         .toList();
   }

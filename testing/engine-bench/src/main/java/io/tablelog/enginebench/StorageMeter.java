@@ -35,12 +35,27 @@ final class StorageMeter {
 
   /** Returns the requests by kind since the nodes started, without those of {@link #runProbes}. */
   Map<String, Double> readRequestCounts() throws IOException, InterruptedException {
+    Map<String, Double> counts = sumCounters("requestCounts");
+    probeMethods.forEachEntry(
+        (method, count) -> counts.merge(method, (double) -count, Double::sum));
+    return counts;
+  }
+
+  /** Returns the bytes of the request bodies by the kind of their key, if the nodes count them. */
+  Map<String, Double> readUploadedByteCounts() throws IOException, InterruptedException {
+    Map<String, Double> counts = sumCounters("uploadedByteCounts");
+    counts.computeIfPresent(
+        "other",
+        (kind, count) -> count - probeMethods.count("PUT") * (double) PROBE_CONTENT.length());
+    return counts;
+  }
+
+  private Map<String, Double> sumCounters(String field) throws IOException, InterruptedException {
     Map<String, Double> counts = new TreeMap<>();
-    probeMethods.forEachEntry((method, count) -> counts.put(method, (double) -count));
     for (Node node : nodes) {
       new ObjectMapper()
           .readTree(sendRequest("GET", node.httpEndpoint() + "/_admin/status", ""))
-          .required("requestCounts")
+          .path(field)
           .forEachEntry((kind, count) -> counts.merge(kind, count.asDouble(), Double::sum));
     }
     return counts;

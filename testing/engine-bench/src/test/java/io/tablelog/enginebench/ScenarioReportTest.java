@@ -9,6 +9,7 @@ import io.tablelog.enginebench.worker.Sample;
 import io.tablelog.enginebench.workload.DayTotals;
 import io.tablelog.enginebench.workload.Job;
 import io.tablelog.enginebench.workload.Settings;
+import io.tablelog.enginebench.workload.SourceRow;
 import io.tablelog.enginebench.workload.StreamLoad.UpsertApi;
 import io.tablelog.enginebench.workload.TestSettings;
 import java.time.Duration;
@@ -28,6 +29,7 @@ class ScenarioReportTest {
   private final List<Sample> samples = new ArrayList<>();
   private final List<Commit> history = new ArrayList<>();
   private final List<Outage> outages = new ArrayList<>();
+  private long coldRowCount;
 
   @BeforeEach
   void commitAllBatches() {
@@ -145,7 +147,7 @@ class ScenarioReportTest {
 
   @Test
   void attributesOnlyOverlappingBatchesToAFault() {
-    outages.add(new Outage(Fault.KILL_SERVER, 2050, 2500, 2500));
+    outages.add(new Outage("KILL_SERVER", 2050, 2500, 2500));
     ScenarioReport.FaultEffect effect = createReport().faults().get(0);
     assertThat(effect.append().count()).isEqualTo(2);
     assertThat(effect.upsert().count()).isEqualTo(2);
@@ -153,8 +155,77 @@ class ScenarioReportTest {
 
   @Test
   void rejectsAFaultThatOutlastsTheLoad() {
-    outages.add(new Outage(Fault.KILL_SERVER, 9000, 14_000, 14_000));
+    outages.add(new Outage("KILL_SERVER", 9000, 14_000, 14_000));
     assertThat(createReport().valid()).isFalse();
+  }
+
+  @Test
+  void timesTheWarmUpApartAndStillChecksIt() {
+    samples.add(new Sample("dashboard_plan", "plans", 0, 4999, 9000, null, null));
+    samples.add(new Sample("dashboard_plan", "plans", 1, 5000, 40, null, null));
+    ScenarioReport report = createReport();
+    assertThat(report.groups().get("dashboard_plan").maxMs()).isEqualTo(40);
+    assertThat(report.warmUp().get("dashboard_plan").maxMs()).isEqualTo(9000);
+    assertThat(report.groups()).containsKey("flink_stream");
+    samples.add(Sample.ofFailure("dashboard_plan", "plans", 2, Duration.ZERO, "refused"));
+    assertThat(createReport().violations()).singleElement().asString().contains("dashboard_plan");
+  }
+
+  @Test
+  void dividesTheCostByTheStreamedRows() {
+    // In 10 s, 1,200 rows cost 100 PUTs and 1,000 GETs, and upload 120,000 bytes.
+    ScenarioReport report = createReport();
+    assertThat(report.dollarsPerMillionRows()).isEqualTo(0.75);
+    assertThat(report.cost()).isEqualTo(new StorageCost(120, 10, 2.0, 0.5));
+  }
+
+  @Test
+  void timesAMergeFromItsFirstRound() {
+    Sample.Details rounds = Sample.Details.ofRounds(List.of(5500L, 5900L));
+    samples.set(
+        samples.size() - 1, new Sample("merge", "merge_7", 0, 5000, 1050, null, null, rounds));
+    ScenarioReport report = createReport();
+    assertThat(report.merges().firstRound().maxMs()).isEqualTo(500);
+    assertThat(report.merges().lastFirstRoundToLastCommitMs()).isEqualTo(550);
+    assertThat(report.besideMerges()).containsOnlyKeys("merge", "upsert");
+  }
+
+  @Test
+  void dividesTheLatencyOfAnUpsertAtTheCommits() {
+    history.set(5, new Commit(5, "upsert_5", 0, 6020, 0, 1));
+    history.set(6, new Commit(6, "upsert_6", 0, 6070, 0, 1));
+    Sample.Details stacks = Sample.Details.NONE.withStackTimes(Map.of("waiting", 100L));
+    samples.set(6, new Sample("upsert", "upsert_6", 0, 6000, 100, null, null, stacks));
+    assertThat(createReport().waits().get("upsert").steps())
+        .isEqualTo(
+            Map.of(
+                "until_previous_group", 20L, "until_log_write", 50L, "until_acknowledgement", 30L));
+  }
+
+  @Test
+  void rejectsAChangeOfTheColdFiles() {
+    coldRowCount = -1;
+    assertThat(createReport().violations()).singleElement().asString().contains("cold files");
+  }
+
+  @Test
+  void rejectsAFeedThatLacksARow() {
+    Commit firstAppend = history.get(0);
+    DayTotals change = DayTotals.EMPTY;
+    for (SourceRow row : settings.listJobs().get(0).listBatchRows(0)) {
+      addFeedPoll(firstAppend.version(), change);
+      change = change.addTotals(new DayTotals(1, row.revision(), row.seed()));
+    }
+    addFeedPoll(firstAppend.version(), change);
+    assertThat(createReport().violations())
+        .hasSize(TestSettings.ROWS_PER_APPEND)
+        .allMatch(violation -> violation.startsWith("The feed"));
+  }
+
+  private void addFeedPoll(long version, DayTotals change) {
+    Sample.Details details =
+        Sample.Details.ofFeedPosition(new Sample.FeedPosition(version, change));
+    samples.add(new Sample("feed", "feed_0", change.rowCount(), 0, 1, null, null, details));
   }
 
   @Test
@@ -169,11 +240,16 @@ class ScenarioReportTest {
 
   private ScenarioReport createReport() {
     ResourceUsage usage =
-        new ResourceUsage(Map.of(), Map.of("PUT", 10.0, "GET", 100.0, "DELETE", 50.0), null);
+        new ResourceUsage(
+            Map.of(),
+            Map.of("PUT", 10.0, "GET", 100.0, "DELETE", 50.0),
+            Map.of("log", 3000.0, "data", 9000.0),
+            null);
+    SerialExecution execution = SerialExecution.executeHistory(settings.listJobs(), history);
     return ScenarioReport.createReport(
         settings,
-        new Measurements(Instant.EPOCH, samples, outages, usage),
-        history,
-        SerialExecution.executeHistory(settings.listJobs(), history).computeDigest());
+        new Measurements(Instant.EPOCH, samples, outages, usage, 50),
+        new TableContents(history, execution, execution.getDigest(), coldRowCount),
+        Map.of());
   }
 }

@@ -129,6 +129,7 @@ public final class StorageNode implements AutoCloseable {
         injector.getProfile(),
         injector.getFaults(),
         injector.getRequestCounts(),
+        injector.getUploadedByteCounts(),
         replica == null ? 0 : replica.getSyncCount());
   }
 

@@ -86,6 +86,18 @@ class SimulatorAdminTest {
   }
 
   @Test
+  void countsUploadedBytesByTheKindOfKey() throws IOException {
+    client.createObject("table/log/1", "x");
+    client.putObject("table/data/a", "xx");
+    client.putObject("table/data/b", "xxx");
+    client.putObject("table/log_hint", "xxxx");
+    client.getObject("table/data/a");
+
+    assertThat(admin.setProfile(LatencyProfile.NONE).get(1).uploadedByteCounts())
+        .isEqualTo(Map.of("log", 1L, "data", 5L, "other", 4L));
+  }
+
+  @Test
   void countsRequestsByKindAndNode() throws IOException {
     client.createObject("key", "x");
     client.getObject("key");

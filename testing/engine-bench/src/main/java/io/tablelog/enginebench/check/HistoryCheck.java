@@ -41,7 +41,7 @@ public final class HistoryCheck {
                 .formatted(calls.size(), expectedCallCount, name));
       }
     }
-    RowDigest expectedDigest = execution.computeDigest();
+    RowDigest expectedDigest = execution.getDigest();
     if (!digest.equals(expectedDigest)) {
       violations.add(
           "The table has %s; a serial execution has %s".formatted(digest, expectedDigest));

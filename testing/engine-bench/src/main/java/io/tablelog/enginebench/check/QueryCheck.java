@@ -12,20 +12,32 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Compares the answers of dashboard queries with the versions of a serial execution.
  *
  * @param violations a message for each answer that is that of no version, is older than the same
  *     engine's previous answer, or lacks a batch which was acknowledged before the query was due
- * @param freshnessMs for each query beside the jobs, the time from when the oldest batch that its
- *     answer lacks was due until the answer arrived; infinite if there is no right answer
+ * @param freshnessMs for each query beside the jobs, the time from when the oldest batch of a
+ *     stream that its answer lacks was due until the answer arrived; infinite if there is no right
+ *     answer
  */
 public record QueryCheck(List<String> violations, List<Double> freshnessMs) {
   /** Due offsets are truncated to milliseconds. */
   private static final int CLOCK_RESOLUTION_MS = 1;
 
-  /** The earliest times among the later batches that change the hot day. */
+  private static final Set<String> STATEMENT_GROUPS =
+      Arrays.stream(Job.Kind.values())
+          .filter(Job.Kind::isStatement)
+          .map(Job.Kind::getLabel)
+          .collect(Collectors.toUnmodifiableSet());
+
+  /**
+   * The earliest times among the later batches that change the hot day. The due time is that of a
+   * stream, because a statement is expected to take long.
+   */
   private record MissingBatches(double dueOffsetMs, double acknowledgementOffsetMs) {}
 
   public static QueryCheck checkQueries(
@@ -97,9 +109,13 @@ public record QueryCheck(List<String> violations, List<Double> freshnessMs) {
       Commit commit = history.get(index);
       Sample batch = batches.get(commit.writerId(), commit.batchNumber());
       if (batch != null && !states.get(index).equals(states.get(index + 1))) {
+        double dueOffsetMs =
+            STATEMENT_GROUPS.contains(batch.group())
+                ? Double.POSITIVE_INFINITY
+                : (double) batch.dueOffsetMs();
         missing =
             new MissingBatches(
-                Math.min(missing.dueOffsetMs(), (double) batch.dueOffsetMs()),
+                Math.min(missing.dueOffsetMs(), dueOffsetMs),
                 Math.min(missing.acknowledgementOffsetMs(), batch.getEndOffsetMs()));
       }
       if (index == 0 || history.get(index - 1).version() != commit.version()) {

@@ -57,7 +57,7 @@ public record EngineQueries(
   }
 
   private void runQueriesAtRest(Callable<DayTotals> query, CountingProxy proxy, Recorder recorder) {
-    String group = "at_rest_" + engine.getLabel();
+    String group = Sample.REST_GROUP_PREFIX + engine.getLabel();
     Duration firstOffset = recorder.getDuration().plus(restTime);
     for (long number = 0; number < REST_QUERY_COUNT; number++) {
       recorder.declareCall(group, group, number, firstOffset);

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
@@ -39,8 +40,16 @@ public record IcebergPlans(
     int plansPerSecond,
     int processIndex,
     int processCount,
+    PlanMode mode,
     boolean failsOver)
     implements Assignment {
+  /** Who turns a table's snapshot into a plan. */
+  public enum PlanMode {
+    SERVER,
+    /** The client reads the manifests. */
+    CLIENT
+  }
+
   private static final String GROUP = "dashboard_plan";
   private static final int THREAD_COUNT = 256;
   private static final int WARM_UP_PLAN_COUNT = 20;
@@ -59,7 +68,7 @@ public record IcebergPlans(
   private RESTCatalog openCatalog(String endpoint) {
     Map<String, String> properties = new HashMap<>(deployment.getIcebergFileIoProperties());
     properties.put("uri", endpoint);
-    properties.put("scan-planning-mode", "server");
+    properties.put("scan-planning-mode", mode.name().toLowerCase(Locale.ROOT));
     // One catalog stands for many dashboards, so its connection pool must not queue them.
     properties.put("rest.client.max-connections", String.valueOf(THREAD_COUNT));
     properties.put("rest.client.connections-per-route", String.valueOf(THREAD_COUNT));

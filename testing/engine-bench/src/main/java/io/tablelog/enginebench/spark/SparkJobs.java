@@ -27,8 +27,9 @@ public record SparkJobs(Deployment deployment, TableFormat format, List<Job> job
     warmUp(
         new SparkTable(
             spark.newSession(), format, Deployment.WARM_UP_TABLE + "_" + jobs.get(0).index()));
+    RoundLog rounds = RoundLog.attachToPlanner();
     List<Consumer<Recorder>> tasks = new ArrayList<>();
-    jobs.forEach(job -> tasks.add(recorder -> runJob(spark.newSession(), job, recorder)));
+    jobs.forEach(job -> tasks.add(recorder -> runJob(spark.newSession(), job, recorder, rounds)));
     if (format instanceof PeerFormat peer) {
       tasks.add(recorder -> runCompactions(spark, peer, recorder));
     }
@@ -41,7 +42,7 @@ public record SparkJobs(Deployment deployment, TableFormat format, List<Job> job
   }
 
   private void warmUp(SparkTable table) {
-    table.createTable();
+    table.createTable(jobs.get(0).settings().keyShape().type());
     Set<Job.Kind> warmKinds = EnumSet.noneOf(Job.Kind.class);
     for (Job job : jobs) {
       if (!warmKinds.add(job.kind())) {
@@ -57,13 +58,13 @@ public record SparkJobs(Deployment deployment, TableFormat format, List<Job> job
     }
   }
 
-  private void runJob(SparkSession session, Job job, Recorder recorder) {
+  private void runJob(SparkSession session, Job job, Recorder recorder, RoundLog rounds) {
     session.sparkContext().setLocalProperty("spark.scheduler.pool", job.getName());
     SparkTable table = new SparkTable(session, format, Deployment.TABLE);
     if (job.kind() == Job.Kind.SPARK_STREAM || job.kind() == Job.Kind.STREAM_MERGE) {
       createStream(table, job).runStream(recorder);
     } else {
-      recorder.runBatches(job, batchNumber -> table.runBatch(job, batchNumber));
+      recorder.runBatches(job, rounds.observeCall(batchNumber -> table.runBatch(job, batchNumber)));
     }
   }
 

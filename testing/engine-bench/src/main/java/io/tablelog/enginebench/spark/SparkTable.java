@@ -4,12 +4,14 @@ import com.google.common.collect.Streams;
 import io.tablelog.enginebench.workload.Columns;
 import io.tablelog.enginebench.workload.Deployment;
 import io.tablelog.enginebench.workload.Job;
+import io.tablelog.enginebench.workload.KeyType;
 import io.tablelog.enginebench.workload.RowRange;
 import io.tablelog.enginebench.workload.Settings;
 import io.tablelog.enginebench.workload.StreamLoad;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.ResolvingFileIO;
@@ -46,12 +48,12 @@ public record SparkTable(SparkSession session, TableFormat format, String name) 
     return format.qualifyName(name);
   }
 
-  public void createTable() {
+  public void createTable(KeyType keyType) {
     session.sql(
         "CREATE TABLE %s (%s) USING %s PARTITIONED BY (day) %s"
             .formatted(
                 getFullName(),
-                Columns.formatSchema(),
+                Columns.formatSchema(keyType),
                 format.getName(),
                 format.getTableProperties()));
   }
@@ -81,8 +83,13 @@ public record SparkTable(SparkSession session, TableFormat format, String name) 
           case INSERT_MISSING -> formatInsertMissing(rows);
           case UPSERT -> throw new IllegalArgumentException("kind=UPSERT has no SQL statement");
           case DELETE ->
-              "DELETE FROM %s WHERE user_id = %d"
-                  .formatted(getFullName(), rows.getRow(rows.start()).userId());
+              "DELETE FROM %s WHERE user_id = %s"
+                  .formatted(
+                      getFullName(),
+                      job.settings()
+                          .keyShape()
+                          .type()
+                          .formatLiteral(rows.getRow(rows.start()).userId()));
         };
     format.runStatement(session, statement, job.getName(), batchNumber);
   }
@@ -105,15 +112,20 @@ public record SparkTable(SparkSession session, TableFormat format, String name) 
 
   /** Returns an upsert of {@code rows} that updates {@code WHEN updateCondition}. */
   String formatMerge(RowRange rows, String updateCondition) {
-    return formatMerge(rows.formatQuery(), updateCondition);
+    return formatMerge(rows.settings(), rows.formatQuery(), updateCondition);
   }
 
-  private String formatMerge(String sourceQuery, String updateCondition) {
+  private String formatMerge(Settings settings, String sourceQuery, String updateCondition) {
+    String keyCondition =
+        settings.keyShape().listKeyColumns().stream()
+            .map("t.%1$s = s.%1$s"::formatted)
+            .collect(Collectors.joining(" AND "));
     return """
-        MERGE INTO %s t USING (%s) s ON t.day = s.day AND t.user_id = s.user_id
+        MERGE INTO %s t USING (%s) s ON %s
         WHEN %s THEN UPDATE SET %s WHEN NOT MATCHED THEN INSERT *
         """
-        .formatted(getFullName(), sourceQuery, updateCondition, Columns.formatAssignments());
+        .formatted(
+            getFullName(), sourceQuery, keyCondition, updateCondition, Columns.formatAssignments());
   }
 
   private String formatType2Merge(RowRange rows) {
@@ -134,7 +146,7 @@ public record SparkTable(SparkSession session, TableFormat format, String name) 
     String newRowNumbers =
         "(SELECT id FROM range(%d) WHERE id * %d > (SELECT max(revision) FROM %s WHERE day = %d))"
             .formatted(rows.end(), eventTimeStep, getFullName(), StreamLoad.HOT_DAY);
-    return formatMerge(rows.formatQuery(newRowNumbers), "MATCHED");
+    return formatMerge(rows.settings(), rows.formatQuery(newRowNumbers), "MATCHED");
   }
 
   private String formatInsertMissing(RowRange rows) {

@@ -38,8 +38,25 @@ public interface Assignment extends Serializable {
   }
 
   /** Like {@link #ofJavaWriters}. The worker is ready when it has loaded the table. */
-  static Assignment ofDayLoader(Deployment deployment, Settings settings) {
-    return () -> new DayLoader(deployment, settings).loadDays();
+  static Assignment ofDayLoader(
+      Deployment deployment, Settings settings, int machineIndex, int machineCount) {
+    return () -> new DayLoader(deployment, settings, machineIndex, machineCount).loadDays();
+  }
+
+  /** Like {@link #ofDayLoader}, for the cold files. */
+  static Assignment ofColdFileLoader(
+      Deployment deployment, int fileCount, int machineIndex, int machineCount) {
+    return () -> new ColdFileLoader(deployment, fileCount, machineIndex, machineCount).loadFiles();
+  }
+
+  /** Like {@link #ofJavaWriters}. */
+  static Assignment ofFeedConsumer(Deployment deployment, int index) {
+    return () -> new FeedConsumer(deployment, index).prepareTasks();
+  }
+
+  /** Like {@link #ofJavaWriters}. */
+  static Assignment ofTableProbes(Deployment deployment, Settings settings, int lookupsPerSecond) {
+    return () -> new TableProbes(deployment, settings, lookupsPerSecond).prepareTasks();
   }
 
   /** Only the worker loads Flink's classes, so the caller does not need them. */

@@ -2,6 +2,7 @@ package io.tablelog.enginebench.worker;
 
 import io.tablelog.enginebench.workload.Deployment;
 import io.tablelog.enginebench.workload.Job;
+import io.tablelog.enginebench.workload.KeyType;
 import io.tablelog.enginebench.workload.RowRange;
 import io.tablelog.flink.TablelogSink;
 import java.time.Duration;
@@ -35,9 +36,10 @@ record FlinkStreams(Deployment deployment, List<Job> jobs) {
   private void executeJob(Job job) throws Exception {
     Duration interval = job.getInterval();
     RowRange rows = job.getAppendedRows(0, job.countAppendedRows(job.getBatchCount()));
+    KeyType keyType = job.settings().keyShape().type();
     TypeInformation<Row> rowType =
         Types.ROW(
-            rows.getRow(0).createValues().stream()
+            rows.getRow(0).createValues(keyType).stream()
                 .map(value -> TypeInformation.of(value.getClass()))
                 .toArray(TypeInformation<?>[]::new));
     StreamExecutionEnvironment environment = StreamExecutionEnvironment.createLocalEnvironment(1);
@@ -45,7 +47,7 @@ record FlinkStreams(Deployment deployment, List<Job> jobs) {
     environment
         .fromSource(
             new DataGeneratorSource<>(
-                number -> Row.of(rows.getRow(number).createValues().toArray()),
+                number -> Row.of(rows.getRow(number).createValues(keyType).toArray()),
                 rows.end(),
                 RateLimiterStrategy.perSecond(
                     (double) job.countAppendedRows(1) / interval.toSeconds()),

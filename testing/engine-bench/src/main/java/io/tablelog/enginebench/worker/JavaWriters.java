@@ -8,6 +8,7 @@ import io.tablelog.data.input.RowSource;
 import io.tablelog.enginebench.workload.Columns;
 import io.tablelog.enginebench.workload.Deployment;
 import io.tablelog.enginebench.workload.Job;
+import io.tablelog.enginebench.workload.KeyShape;
 import io.tablelog.enginebench.workload.SourceRow;
 import io.tablelog.enginebench.workload.StreamLoad.UpsertApi;
 import java.util.ArrayList;
@@ -42,10 +43,6 @@ record JavaWriters(Deployment deployment, List<Job> jobs) {
         .build();
   }
 
-  static List<List<Object>> createRows(List<SourceRow> rows) {
-    return rows.stream().map(SourceRow::createValues).toList();
-  }
-
   /** The merges of several processes conflict, so many of them would delay the start. */
   private static int countWarmUpBatches(Job job) {
     return usesMerges(job) ? 1 : WARM_UP_BATCH_COUNT;
@@ -57,26 +54,31 @@ record JavaWriters(Deployment deployment, List<Job> jobs) {
   }
 
   private static Recorder.Call createCall(DataEngine engine, Table table, Job job) {
+    KeyShape shape = job.settings().keyShape();
     return new Recorder.Call() {
+      private List<SourceRow> preparedSources = List.of();
       private List<List<Object>> preparedRows = List.of();
 
       @Override
       public void prepareCall(long batchNumber) {
-        preparedRows = createRows(job.listBatchRows(batchNumber));
+        preparedSources = job.listBatchRows(batchNumber);
+        preparedRows = preparedSources.stream().map(row -> row.createValues(shape.type())).toList();
       }
 
       @Override
       public void runCall(long batchNumber) {
+        List<SourceRow> sources = preparedSources;
         List<List<Object>> rows = preparedRows;
+        preparedSources = List.of();
         preparedRows = List.of();
         BatchId batch = BatchId.of(job.getName(), batchNumber);
         if (job.kind().isAppend()) {
           engine.appendRows(table, RowSource.ofRows(rows)).commitBatch(batch);
         } else if (usesMerges(job)) {
           RowSource source = RowSource.ofRows(Columns.listNames(), rows);
-          engine.mergeRows(table, source, Columns.KEY_COLUMNS).commitBatch(batch);
+          engine.mergeRows(table, source, shape.listKeyColumns()).commitBatch(batch);
         } else {
-          ChangeBatches.upsertRows(table, rows, batch);
+          ChangeBatches.commitChanges(table, shape, sources, rows, batch);
         }
       }
     };

@@ -5,10 +5,13 @@ import io.tablelog.enginebench.worker.Sample.QueryResult;
 import io.tablelog.enginebench.workload.Job;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +27,11 @@ public final class Recorder {
     default void prepareCall(long batchNumber) {}
 
     void runCall(long batchNumber) throws Exception;
+
+    /** Returns what the last call has observed, if it succeeded. */
+    default Sample.Details getDetails() {
+      return Sample.Details.NONE;
+    }
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Recorder.class);
@@ -35,6 +43,7 @@ public final class Recorder {
   private final Duration duration;
   private final Set<CallId> acknowledgedCalls;
   private final Consumer<Sample> sink;
+  private final StackSampler stackSampler = new StackSampler();
 
   /**
    * Creates a recorder for a run of {@code duration} from {@code start}.
@@ -92,11 +101,39 @@ public final class Recorder {
       Duration dueOffset = job.getDueOffset(batchNumber);
       waitUntil(dueOffset.minus(PREPARATION_TIME));
       call.prepareCall(batchNumber);
-      if (!timeCall(job.kind().getLabel(), job.getName(), batchNumber, dueOffset, call)
+      if (!timeCall(
+              job.kind().getLabel(),
+              job.getName(),
+              batchNumber,
+              dueOffset,
+              sampleCall(call, dueOffset))
           && job.kind().isAppend()) {
         return;
       }
     }
+  }
+
+  /** Returns {@code call} with the locations of its thread in its details. */
+  private Call sampleCall(Call call, Duration dueOffset) {
+    return new Call() {
+      private final Map<String, Long> timesMs = new HashMap<>();
+
+      @Override
+      public void runCall(long batchNumber) throws Exception {
+        timesMs.put("before its start", getElapsedTime().minus(dueOffset).toMillis());
+        stackSampler.startCall();
+        try {
+          call.runCall(batchNumber);
+        } finally {
+          timesMs.putAll(stackSampler.finishCall());
+        }
+      }
+
+      @Override
+      public Sample.Details getDetails() {
+        return call.getDetails().withStackTimes(timesMs);
+      }
+    };
   }
 
   /** Replaces the outcome of a batch. */
@@ -116,7 +153,7 @@ public final class Recorder {
   /** Runs a call when it is due, times it from then, and returns whether it succeeded. */
   public boolean timeCall(
       String group, String jobName, long number, Duration dueOffset, Call call) {
-    return timeQuery(
+    return recordOutcome(
         group,
         jobName,
         number,
@@ -124,7 +161,8 @@ public final class Recorder {
         () -> {
           call.runCall(number);
           return null;
-        });
+        },
+        call::getDetails);
   }
 
   /** Like {@link #timeCall}, and also records the result. */
@@ -134,18 +172,41 @@ public final class Recorder {
       long number,
       Duration dueOffset,
       Callable<@Nullable QueryResult> query) {
+    return recordOutcome(group, jobName, number, dueOffset, query, () -> Sample.Details.NONE);
+  }
+
+  private boolean recordOutcome(
+      String group,
+      String jobName,
+      long number,
+      Duration dueOffset,
+      Callable<@Nullable QueryResult> query,
+      Supplier<Sample.Details> details) {
     waitUntil(dueOffset);
     try {
       QueryResult result = query.call();
       double latencyMs = getElapsedTime().minus(dueOffset).toNanos() / 1e6;
       sink.accept(
-          new Sample(group, jobName, number, dueOffset.toMillis(), latencyMs, null, result));
+          new Sample(
+              group,
+              jobName,
+              number,
+              dueOffset.toMillis(),
+              latencyMs,
+              null,
+              result,
+              details.get()));
       return true;
     } catch (Exception failure) {
       LOG.error("job={} failed in batchNumber={}", jobName, number, failure);
       sink.accept(Sample.ofFailure(group, jobName, number, dueOffset, failure.toString()));
       return false;
     }
+  }
+
+  /** Finds where the batches of {@link #runBatches} spend their time, until the process ends. */
+  void sampleStacks() {
+    stackSampler.sampleStacks();
   }
 
   /** Records how late a timer fires, which shows a process that lacks processor time or memory. */

@@ -50,6 +50,7 @@ public final class WorkerMain {
     tasks.forEach(task -> threads.execute(() -> task.accept(recorder)));
     threads.shutdown();
     new Thread(recorder::measureTimerLag).start();
+    new Thread(recorder::sampleStacks).start();
     Duration timeout =
         settings.duration().plus(settings.gracePeriod()).minus(recorder.getElapsedTime());
     threads.awaitTermination(timeout.toMillis(), TimeUnit.MILLISECONDS);

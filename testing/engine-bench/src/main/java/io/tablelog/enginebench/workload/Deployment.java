@@ -44,6 +44,13 @@ public record Deployment(
     return new Deployment(variables, peerLocation, restEndpoints, directory);
   }
 
+  /** Returns a copy whose Iceberg clients read the export of {@code formatVersion}. */
+  public Deployment withIcebergFormat(int formatVersion) {
+    String suffix = formatVersion == 2 ? "" : "-v" + formatVersion;
+    List<String> endpoints = restEndpoints.stream().map(endpoint -> endpoint + suffix).toList();
+    return new Deployment(environment, peerLocation, endpoints, directory);
+  }
+
   public String getTablelogWarehouse() {
     return getVariable("TABLELOG_WAREHOUSE");
   }

@@ -2,6 +2,7 @@ package io.tablelog.enginebench.workload;
 
 import java.io.Serializable;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -18,6 +19,17 @@ public record Job(Settings settings, Kind kind, int index) implements Serializab
   private static final Duration STATEMENT_INTERVAL = Duration.ofSeconds(20);
   private static final int ROWS_PER_SMALL_STATEMENT = 1000;
 
+  private static final int MAX_MERGE_KEY_COUNT = 1_000_000;
+
+  /** If the key omits the partition, this share of the upserts draws another day. */
+  private static final double MOVE_SHARE = 0.1;
+
+  /** With a sequence column, this share of the changes is late by up to three intervals. */
+  private static final double LATE_SHARE = 0.1;
+
+  /** Makes the sequence values of different streams equal now and then. */
+  private static final int SEQUENCE_RESOLUTION_MS = 100;
+
   /** A prime, so that a writer's keys spread over its day. */
   private static final int APPEND_STRIDE = 7919;
 
@@ -28,7 +40,7 @@ public record Job(Settings settings, Kind kind, int index) implements Serializab
     FLINK_STREAM,
     /** Replaces the rows of skewed keys through the Java API. */
     UPSERT,
-    /** Upserts 1% of the keys of every day. */
+    /** Upserts 1% of the table's keys, and at most a million; see {@link MergeOverlap}. */
     MERGE,
     /** Upserts 1,000 keys of the hot day, in {@code foreachBatch}. */
     STREAM_MERGE,
@@ -54,6 +66,10 @@ public record Job(Settings settings, Kind kind, int index) implements Serializab
 
     public boolean isStatement() {
       return !isAppend() && this != UPSERT;
+    }
+
+    boolean readsTarget() {
+      return this == TYPE_2_MERGE || this == INCREMENTAL_MERGE || this == INSERT_MISSING;
     }
 
     /** Returns whether the engine, and not {@link Job#getDueOffset}, decides when batches start. */
@@ -86,11 +102,15 @@ public record Job(Settings settings, Kind kind, int index) implements Serializab
     return Math.max(1, settings.duration().toMillis() / getInterval().toMillis());
   }
 
-  /** Returns when the first batch is due. Streams spread evenly, and the large merges overlap. */
+  /**
+   * Returns when the first batch is due. Streams spread evenly, and the large merges start together
+   * after the warm-up.
+   */
   public Duration getPhase() {
     long periodMs = settings.streams().interval().toMillis();
-    return Duration.ofMillis(
-        kind == Kind.MERGE ? periodMs : new SplittableRandom(~index).nextLong(periodMs));
+    return kind == Kind.MERGE
+        ? settings.getWarmUpTime()
+        : Duration.ofMillis(new SplittableRandom(~index).nextLong(periodMs));
   }
 
   /** Returns when a batch is due, from the start of the run. */
@@ -109,14 +129,19 @@ public record Job(Settings settings, Kind kind, int index) implements Serializab
 
   /** Returns rows {@code start} to {@code end}, exclusive, of all that this writer appends. */
   public RowRange getAppendedRows(long start, long end) {
-    int keyCount = Math.max(settings.getKeysPerDay(), settings.streams().appendKeyCount());
-    return getAppendedRows(keyCount, start, end);
+    // A partial upsert keeps the values of the duplicate with the highest row id, and the history
+    // does not give row ids. Beside partial upserts, appends therefore have keys of their own.
+    int firstIndex = settings.keyShape().hasPartialUpserts() ? settings.getKeysPerDay() : 0;
+    int keyCount =
+        Math.max(settings.getKeysPerDay(), settings.streams().appendKeyCount() - firstIndex);
+    return getAppendedRows(firstIndex, keyCount, start, end);
   }
 
-  private RowRange getAppendedRows(int keyCount, long start, long end) {
+  private RowRange getAppendedRows(int firstIndex, int keyCount, long start, long end) {
     SplittableRandom random = new SplittableRandom(index);
     int day = index == 0 ? StreamLoad.HOT_DAY : settings.streams().drawDay(random);
-    RowRange.Keys keys = new RowRange.Keys(random.nextInt(keyCount), APPEND_STRIDE, keyCount);
+    RowRange.Keys keys =
+        new RowRange.Keys(firstIndex, random.nextInt(keyCount), APPEND_STRIDE, keyCount);
     return new RowRange(settings, day, 1, keys, /* revisionStep= */ 1, index + 1L, start, end);
   }
 
@@ -139,7 +164,7 @@ public record Job(Settings settings, Kind kind, int index) implements Serializab
     return switch (kind) {
       case JAVA_WRITER, SPARK_STREAM, FLINK_STREAM ->
           getAppendedRows(countAppendedRows(batchNumber), countAppendedRows(batchNumber + 1));
-      case MERGE -> sampleKeys(batchNumber, settings.dayCount(), settings.rowCount() / 100);
+      case MERGE -> sampleMergeKeys(batchNumber);
       case LONG_MERGE -> sampleKeys(batchNumber, settings.dayCount(), settings.rowCount() / 40);
       case STREAM_MERGE, TYPE_2_MERGE, INCREMENTAL_MERGE, INSERT_MISSING ->
           sampleKeys(batchNumber, 1, ROWS_PER_SMALL_STATEMENT);
@@ -147,34 +172,91 @@ public record Job(Settings settings, Kind kind, int index) implements Serializab
           sampleKeys(batchNumber, settings.dayCount(), ROWS_PER_SMALL_STATEMENT);
       case DELETE ->
           new Job(settings, Kind.JAVA_WRITER, 0)
-              .getAppendedRows(settings.getKeysPerDay(), batchNumber, batchNumber + 1);
+              .getAppendedRows(0, settings.getKeysPerDay(), batchNumber, batchNumber + 1);
       case UPSERT -> throw new IllegalStateException("The keys of kind=UPSERT are not a range");
     };
   }
 
-  /** Returns distinct, evenly spaced keys. Two merges have the same keys one time in four. */
+  private RowRange sampleMergeKeys(long batchNumber) {
+    long rowCount = Math.min(settings.rowCount() / 100, MAX_MERGE_KEY_COUNT);
+    return switch (settings.mergeOverlap()) {
+      case KEYS -> sampleKeys(batchNumber, settings.dayCount(), rowCount);
+      case FILES -> spaceKeys(batchNumber, 0, settings.dayCount(), getMergeIndex(), rowCount);
+      case NONE -> {
+        int dayCount =
+            settings.dayCount() / Collections.frequency(settings.statementKinds(), Kind.MERGE);
+        yield spaceKeys(batchNumber, getMergeIndex() * dayCount, dayCount, 0, rowCount);
+      }
+    };
+  }
+
+  /** Returns this job's index among those of {@link Kind#MERGE}. */
+  private int getMergeIndex() {
+    int streamCount = settings.streams().writerCount() + settings.streams().upserterCount();
+    return Collections.frequency(
+        settings.statementKinds().subList(0, index - streamCount), Kind.MERGE);
+  }
+
+  /** Two merges have the same keys one time in four. */
   private RowRange sampleKeys(long batchNumber, int dayCount, long rowCount) {
-    long salt = getSalt(batchNumber);
+    int offsetCount = kind == Kind.INSERT_MISSING ? settings.getKeysPerDay() : 4;
+    int offset = new SplittableRandom(getSalt(batchNumber)).nextInt(offsetCount);
+    return spaceKeys(batchNumber, 0, dayCount, offset, rowCount);
+  }
+
+  /** Returns distinct, evenly spaced keys. */
+  private RowRange spaceKeys(
+      long batchNumber, int firstDay, int dayCount, int offset, long rowCount) {
     int keyCount = settings.getKeysPerDay();
     int stride = (int) (keyCount / (rowCount / dayCount + 1));
-    int offset = new SplittableRandom(salt).nextInt(kind == Kind.INSERT_MISSING ? keyCount : 4);
-    RowRange.Keys keys = new RowRange.Keys(offset, stride, keyCount);
-    return new RowRange(settings, 0, dayCount, keys, /* revisionStep= */ 0, salt, 0, rowCount);
+    RowRange.Keys keys = new RowRange.Keys(0, offset, stride, keyCount);
+    return new RowRange(
+        settings,
+        firstDay,
+        dayCount,
+        keys,
+        /* revisionStep= */ 0,
+        getSalt(batchNumber),
+        0,
+        rowCount);
   }
 
   /** Returns rows with distinct keys, drawn from the distribution that all upsert streams share. */
   private List<SourceRow> drawRows(long batchNumber) {
     StreamLoad streams = settings.streams();
+    KeyShape shape = settings.keyShape();
     SplittableRandom random = new SplittableRandom(getSalt(batchNumber));
+    long dueOffsetMs = getDueOffset(batchNumber).toMillis();
     Map<Long, SourceRow> rows = new LinkedHashMap<>();
     while (rows.size() < streams.rowsPerUpsert()) {
-      int day = streams.drawDay(random);
+      int keyDay = streams.drawDay(random);
       int keyIndex = streams.drawKeyIndex(random, settings.getKeysPerDay());
-      long userId = RowRange.computeUserId(settings, day, keyIndex);
+      long userId = RowRange.computeUserId(settings, keyDay, keyIndex);
       long seed = random.nextLong(Columns.SEED_COUNT);
-      rows.put(userId, new SourceRow(day, keyIndex, userId, 0, seed));
+      boolean isMoved = shape.omitsPartition() && random.nextDouble() < MOVE_SHARE;
+      int day = isMoved ? streams.drawDay(random) : keyDay;
+      long revision = shape.hasSequenceColumn() ? drawEventTime(random, dueOffsetMs) : 0;
+      rows.put(
+          userId, new SourceRow(keyDay, keyIndex, userId, day, revision, seed, drawChange(random)));
     }
     return List.copyOf(rows.values());
+  }
+
+  private long drawEventTime(SplittableRandom random, long dueOffsetMs) {
+    long maxDelayMs = 3 * getInterval().toMillis();
+    long delayMs = random.nextDouble() < LATE_SHARE ? random.nextLong(maxDelayMs) : 0;
+    return (maxDelayMs + dueOffsetMs - delayMs) / SEQUENCE_RESOLUTION_MS * SEQUENCE_RESOLUTION_MS;
+  }
+
+  private SourceRow.Change drawChange(SplittableRandom random) {
+    KeyShape shape = settings.keyShape();
+    if (shape.deleteShare() > 0 && random.nextDouble() < shape.deleteShare()) {
+      return SourceRow.Change.DELETE;
+    }
+    if (!shape.hasPartialUpserts()) {
+      return SourceRow.Change.WHOLE_ROW;
+    }
+    return index % 2 == 0 ? SourceRow.Change.FIRST_HALF : SourceRow.Change.SECOND_HALF;
   }
 
   private long getSalt(long batchNumber) {

@@ -1,8 +1,10 @@
 package io.tablelog.enginebench.workload;
 
+import com.google.common.collect.Comparators;
 import java.io.Serializable;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -16,11 +18,14 @@ import java.util.List;
 public record Settings(
     long rowCount,
     int dayCount,
+    TableLayout layout,
+    KeyShape keyShape,
     StreamLoad streams,
     Duration duration,
     Duration gracePeriod,
     int threadCount,
     Duration mergeInterval,
+    MergeOverlap mergeOverlap,
     List<Job.Kind> statementKinds)
     implements Serializable {
   private static final int WRITERS_PER_SPARK_STREAM = 50;
@@ -30,6 +35,11 @@ public record Settings(
   private static final int MAX_MIXED_WRITER_COUNT = 300;
 
   private static final int MIN_MIXED_WRITER_COUNT = 3;
+
+  private static final Duration WARM_UP_TIME = Duration.ofSeconds(30);
+
+  /** More merges of 1% of the rows cannot all have their own days or keys. */
+  private static final int MAX_DISJOINT_MERGE_COUNT = 50;
 
   public Settings {
     if (dayCount < 1 || rowCount % dayCount != 0 || rowCount / dayCount < 1000) {
@@ -45,7 +55,10 @@ public record Settings(
       throw new IllegalArgumentException(
           "rowsPerUpsert=%d exceeds the rows of a day".formatted(streams.rowsPerUpsert()));
     }
-    long keyCount = Math.max(rowCount + rowCount / 10, (long) streams.appendKeyCount() * dayCount);
+    long keyCount =
+        Math.max(
+            (rowCount + rowCount / 10) * (keyShape.hasPartialUpserts() ? 2 : 1),
+            (long) streams.appendKeyCount() * dayCount);
     if (keyCount > RowRange.MAX_KEY_COUNT) {
       throw new IllegalArgumentException(
           "keyCount=%d exceeds %d".formatted(keyCount, RowRange.MAX_KEY_COUNT));
@@ -53,6 +66,37 @@ public record Settings(
     if (!statementKinds.stream().allMatch(Job.Kind::isStatement)) {
       throw new IllegalArgumentException("statementKinds=" + statementKinds + " names a stream");
     }
+    checkKeyShape(keyShape, streams, statementKinds);
+    int mergeCount = Collections.frequency(statementKinds, Job.Kind.MERGE);
+    int maxMergeCount =
+        switch (mergeOverlap) {
+          case NONE -> Math.min(dayCount, MAX_DISJOINT_MERGE_COUNT);
+          case FILES -> MAX_DISJOINT_MERGE_COUNT;
+          case KEYS -> Integer.MAX_VALUE;
+        };
+    if (mergeCount > maxMergeCount) {
+      throw new IllegalArgumentException(
+          "mergeCount=%d exceeds %d, the limit of mergeOverlap=%s with dayCount=%d"
+              .formatted(mergeCount, maxMergeCount, mergeOverlap, dayCount));
+    }
+  }
+
+  private static void checkKeyShape(KeyShape shape, StreamLoad streams, List<Job.Kind> kinds) {
+    if (shape.needsChangeBatches()
+        && (streams.upserterCount() == 0
+            || streams.upsertApi() != StreamLoad.UpsertApi.CHANGE_BATCH)) {
+      throw new IllegalArgumentException(shape + " needs upserters that commit change batches");
+    }
+    if ((shape.omitsPartition() || shape.hasPartialUpserts())
+        && kinds.stream().anyMatch(Job.Kind::readsTarget)) {
+      throw new IllegalArgumentException(
+          "%s excludes the statementKinds=%s that read their target".formatted(shape, kinds));
+    }
+  }
+
+  /** Returns the first part of the run, whose calls are checked like all others and timed apart. */
+  public Duration getWarmUpTime() {
+    return Comparators.min(WARM_UP_TIME, duration.dividedBy(2));
   }
 
   /** Returns how many rows each day has before the jobs start. */

@@ -66,7 +66,7 @@ public record StreamLoad(
   }
 
   /** Inverts the distribution function of the continuous approximation of Zipf's law. */
-  int drawKeyIndex(SplittableRandom random, int keyCount) {
+  public int drawKeyIndex(SplittableRandom random, int keyCount) {
     double power = 1 - zipfExponent;
     double range = Math.pow(keyCount + 1, power) - 1;
     return Math.min(keyCount, (int) Math.pow(1 + random.nextDouble() * range, 1 / power)) - 1;

@@ -25,16 +25,11 @@ class DayRowsTest {
   void changesAKeyWithTwoRows(
       Job.Kind kind, UpsertApi upsertApi, long rowCount, long revisionSum, long seedSum) {
     DayRows day = new DayRows(TestSettings.createSettings(10, upsertApi), 0);
-    DayTotals loaded = day.getTotals();
+    assertThat(day.takeHotDayChange().rowCount()).isEqualTo(2000);
     day.applyRow(Job.Kind.INSERT_MISSING, createRow(3, 1));
     day.applyRow(Job.Kind.JAVA_WRITER, createRow(4, 10));
     day.applyRow(kind, createRow(0, 100));
-    assertThat(day.getTotals())
-        .isEqualTo(
-            new DayTotals(
-                loaded.rowCount() + rowCount,
-                loaded.revisionSum() + revisionSum,
-                loaded.seedSum() + seedSum));
+    assertThat(day.takeHotDayChange()).isEqualTo(new DayTotals(rowCount, revisionSum, seedSum));
   }
 
   private static SourceRow createRow(long revision, long seed) {

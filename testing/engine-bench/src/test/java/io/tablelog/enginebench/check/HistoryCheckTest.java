@@ -65,7 +65,7 @@ class HistoryCheckTest {
 
   private List<String> findViolations(List<Commit> reported, List<Commit> executed) {
     List<Job> jobs = settings.listJobs();
-    RowDigest digest = SerialExecution.executeHistory(jobs, executed).computeDigest();
+    RowDigest digest = SerialExecution.executeHistory(jobs, executed).getDigest();
     return HistoryCheck.findViolations(
         jobs, samples, reported, SerialExecution.executeHistory(jobs, reported), digest);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tablelog.enginebench.worker.Sample;
 import io.tablelog.enginebench.workload.DayTotals;
+import io.tablelog.enginebench.workload.Job;
 import io.tablelog.enginebench.workload.StreamLoad.UpsertApi;
 import io.tablelog.enginebench.workload.TestSettings;
 import java.util.List;
@@ -31,6 +32,26 @@ class QueryCheckTest {
   @Test
   void detectsAMissingAcknowledgedBatch() {
     assertThat(checkQuery(1300, states.get(0)).violations())
+        .singleElement()
+        .asString()
+        .contains("acknowledged batch");
+  }
+
+  @Test
+  void leavesARunningMergeOutOfTheFreshnessButNotAnAcknowledgedOneOutOfTheCheck() {
+    List<Commit> merges = List.of(new Commit(1, "merge_7", 0, 0, 0, 0));
+    SerialExecution mergeExecution =
+        SerialExecution.executeHistory(
+            TestSettings.createSettings(10, UpsertApi.CHANGE_BATCH, Job.Kind.MERGE).listJobs(),
+            merges);
+    Sample merge = new Sample("merge", "merge_7", 0, 0, 5000, null, null);
+    Sample.QueryResult result =
+        new Sample.QueryResult(mergeExecution.getHotDayStates().get(0), 1, 1);
+    Sample earlier = new Sample("query_spark", "query_spark", 0, 4000, 500, null, result);
+    Sample later = new Sample("query_spark", "query_spark", 0, 6000, 500, null, result);
+    assertThat(QueryCheck.checkQueries(List.of(merge, earlier), merges, mergeExecution))
+        .isEqualTo(new QueryCheck(List.of(), List.of(0.0)));
+    assertThat(QueryCheck.checkQueries(List.of(merge, later), merges, mergeExecution).violations())
         .singleElement()
         .asString()
         .contains("acknowledged batch");

@@ -3,6 +3,8 @@ package io.tablelog.enginebench.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tablelog.enginebench.workload.StreamLoad.UpsertApi;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -26,6 +28,38 @@ class JobTest {
         .extracting(SourceRow::userId)
         .hasSize(100)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void givesMergesTheirOwnDaysOrKeys() {
+    assertThat(listMergedRows(MergeOverlap.NONE, 0))
+        .hasSize(40)
+        .extracting(SourceRow::day)
+        .containsOnly(0);
+    assertThat(listMergedRows(MergeOverlap.NONE, 1))
+        .hasSize(40)
+        .extracting(SourceRow::day)
+        .containsOnly(1);
+    List<SourceRow> rows = new ArrayList<>(listMergedRows(MergeOverlap.FILES, 0));
+    assertThat(rows).extracting(SourceRow::day).containsOnly(0, 1);
+    rows.addAll(listMergedRows(MergeOverlap.FILES, 1));
+    assertThat(rows).extracting(SourceRow::userId).hasSize(80).doesNotHaveDuplicates();
+  }
+
+  private static List<SourceRow> listMergedRows(MergeOverlap overlap, int mergeIndex) {
+    return TestSettings.createSettings(
+            TableLayout.DEFAULT,
+            KeyShape.DEFAULT,
+            overlap,
+            Job.Kind.DELETE,
+            Job.Kind.MERGE,
+            Job.Kind.MERGE)
+        .listJobs()
+        .stream()
+        .filter(job -> job.kind() == Job.Kind.MERGE)
+        .toList()
+        .get(mergeIndex)
+        .listBatchRows(0);
   }
 
   @Test

@@ -11,11 +11,38 @@ public final class TestSettings {
   private TestSettings() {}
 
   public static Settings createSettings(int seconds, UpsertApi upsertApi, Job.Kind... statements) {
+    return createSettings(
+        seconds, upsertApi, TableLayout.DEFAULT, KeyShape.DEFAULT, MergeOverlap.KEYS, statements);
+  }
+
+  /** Returns the settings of a run of one minute. */
+  public static Settings createSettings(
+      TableLayout layout, KeyShape shape, MergeOverlap overlap, Job.Kind... statements) {
+    return createSettings(60, UpsertApi.CHANGE_BATCH, layout, shape, overlap, statements);
+  }
+
+  private static Settings createSettings(
+      int seconds,
+      UpsertApi upsertApi,
+      TableLayout layout,
+      KeyShape shape,
+      MergeOverlap overlap,
+      Job.Kind... statements) {
     StreamLoad streams =
         new StreamLoad(
             5, ROWS_PER_APPEND, 0, 2, 100, upsertApi, Duration.ofSeconds(10), 2, 0.6, 0.99, 3);
     Duration minute = Duration.ofMinutes(1);
     return new Settings(
-        4000, 2, streams, Duration.ofSeconds(seconds), minute, 1, minute, List.of(statements));
+        4000,
+        2,
+        layout,
+        shape,
+        streams,
+        Duration.ofSeconds(seconds),
+        minute,
+        1,
+        minute,
+        overlap,
+        List.of(statements));
   }
 }

@@ -3,6 +3,7 @@ package io.tablelog.simulator.fault;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -15,6 +16,7 @@ public final class FaultInjector {
   private static final int S3_READS_PER_SECOND = 5_500;
 
   private final AtomicLongArray requestCounts = new AtomicLongArray(RequestKind.values().length);
+  private final Map<String, Long> uploadedByteCounts = new ConcurrentHashMap<>();
   private final RequestRates faultRates;
   private final RequestRates writeRates;
   private final RequestRates readRates;
@@ -53,6 +55,22 @@ public final class FaultInjector {
       counts.put(kind, requestCounts.get(kind.ordinal()));
     }
     return counts;
+  }
+
+  /**
+   * Returns the bytes of {@link #countUploadedBytes}, by {@code log}, {@code data} and {@code
+   * other}.
+   */
+  public Map<String, Long> getUploadedByteCounts() {
+    return Map.copyOf(uploadedByteCounts);
+  }
+
+  /** Counts the body of a request for {@code key}. */
+  public void countUploadedBytes(String key, long byteCount) {
+    if (byteCount > 0) {
+      String kind = key.contains("/log/") ? "log" : key.contains("/data/") ? "data" : "other";
+      uploadedByteCounts.merge(kind, byteCount, Long::sum);
+    }
   }
 
   public boolean isPartitioned(int firstNode, int secondNode) {

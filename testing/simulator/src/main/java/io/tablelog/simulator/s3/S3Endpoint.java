@@ -36,11 +36,15 @@ public final class S3Endpoint {
           request.name().key().isEmpty() ? request.getParameter("prefix") : request.name().key();
       PrefixLimits.Demand demand =
           new PrefixLimits.Demand(PrefixLimits.getPrefix(key), kind.isWrite(), 1);
+      RequestBody body = new RequestBody(request, operation, service.blobStore());
       return new S3Exchange(
           injector.planRequest(kind, key),
           limits.admitOperations(demand).thenApply(admittedCount -> admittedCount > 0),
-          new RequestBody(request, operation, service.blobStore()),
-          content -> dispatcher.executeRequest(operation, request, content),
+          body,
+          content -> {
+            injector.countUploadedBytes(key, body.getSize());
+            return dispatcher.executeRequest(operation, request, content);
+          },
           eventLoop);
     } catch (S3Exception e) {
       Response error = ObjectHandlers.createErrorResponse(e);
