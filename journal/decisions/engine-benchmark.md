@@ -88,3 +88,19 @@ Their idle clusters may have kept running during the others.
 The release committed 7 and 5 of 1,800 batches. Change batches committed all, with exact rows and answers, at a p99 of 2.5 and 4.7 s. In the undisturbed run, the generator's timers were 4 ms late at p99, and the probe's PUT took 140 ms
 against the profile's 137, so neither explains the miss. That run sent 500 conditional PUTs and 809 HEADs a second, against 44 plain PUTs, and its median plan took 1.2 s. We guess that these are the Iceberg export's conversions of
 deletion vectors, but have not counted requests by key. They are over three quarters of the request cost.
+
+## The whole job: cold files, key shapes and a faster check
+
+[The first runs at full size](../measurements/full-size-0.2.1.md) showed what the benchmark could not do: it had no cold files and one key shape, four of six checks were stopped before they ended, and `freshness` was the duration of the slowest merge, because it counted a running merge as a missing batch.
+
+| Choice | Options that lost |
+|---|---|
+| A cold file is described as 128 MiB, with disjoint key bounds and the statistics of all columns, and its object is empty. | Default maintenance would compact 5 million tiny files for the whole run. Files that share one object would all hold the same day, so a read would be wrong without failing. An empty object makes any read fail, and still exists for listings. |
+| The model executes the keys of each day apart, in parallel, and then discards them. A row keeps its key's day when an upsert moves it. Totals are recorded as a change for each commit, and summed afterwards. | One thread with a hash map of all days, as before. Sampling keys would have been faster, and less strict. |
+| Each machine reads a range of days, while the first one also executes the history. | A digest from metadata checks no value. |
+| Each half of the payload has a seed, and the second is recovered from one of its columns by a modular inverse. | A 31st column would have changed the rows of all earlier runs. |
+| Beside partial upserts, appends have their own keys. | With duplicates, the result depends on row ids, which the history does not give. |
+| Outages on several machines are a schedule on the command line, and each machine applies its own. | Faults sent from the first machine need an agent on every other one. |
+| The presets have no faults. | Three outages cover a sixth of a run, so the p99 would be that of the failover, which the report gives apart. |
+
+`RowDigestTest` compares the model with a table of whole rows that shares no logic with it, through Spark's digest, for each key shape. It then loses, doubles, reverts and revives one row.

@@ -17,6 +17,8 @@ Each file records runs of one commit, with their method. [Performance](../../doc
 - [Runs on many machines](many-machines.md)
 - [Ten times the load](ten-times-load.md)
 - [The commit rate of a saturated server](commit-capacity.md)
+- [The main job at full size, in 0.2.1](full-size-0.2.1.md)
+- [The whole main job, with 5 million files](full-size.md)
 - [The large load](large-load.md)
 - [The last checks of 0.2.1](checks-of-0.2.1.md)
 - [Timings of single components](component-timings.md)
