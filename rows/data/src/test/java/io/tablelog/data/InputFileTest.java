@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -257,6 +258,23 @@ class InputFileTest extends WarehouseTest {
     paths.add(writeFile("bad.csv", "a,b\n" + "x,y\n".repeat(30_000) + "x,\"open\nu,v\n"));
     Job job = engine.appendRows(createTable("a string, b string"), RowSource.ofFiles(paths));
     assertThatThrownBy(job::commitWithoutBatchId).hasMessageContainingAll("bad.csv", "quote");
+  }
+
+  @Test
+  void refusesRecordWithTooManyValuesForTheHeap() throws IOException {
+    int memberCount = 1000;
+    Table table =
+        createTable(
+            IntStream.range(0, memberCount)
+                .mapToObj(index -> "m" + index + ": int")
+                .collect(Collectors.joining(", ", "items list<struct<", ">>")));
+    int elementCount = (int) (Runtime.getRuntime().maxMemory() / 256 / memberCount);
+    Path path = writeFile("a.jsonl", "{\"items\": [" + "{},".repeat(elementCount) + "{}]}");
+
+    assertThatThrownBy(() -> appendFile(table, path)).hasMessageContainingAll("line 1", "-Xmx");
+
+    appendFile(table, writeFile("b.jsonl", "{\"items\": [" + "{},".repeat(99) + "{}]}"));
+    assertThat(queryRows("SELECT len(items) FROM t")).containsExactly(List.of(100L));
   }
 
   @Test

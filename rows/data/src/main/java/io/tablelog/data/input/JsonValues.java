@@ -45,7 +45,7 @@ final class JsonValues implements RowConverter.ScalarConverter {
    */
   static @Nullable Object parseJson(String text) {
     try (JsonParser parser = JSON.createParser(text)) {
-      Object value = parser.nextToken() == null ? null : readValue(parser);
+      Object value = parser.nextToken() == null ? null : readValue(parser, new ValueBudget());
       checkArgument(parser.nextToken() == null, "a second JSON value follows the first");
       return value;
     } catch (JsonProcessingException e) {
@@ -64,21 +64,23 @@ final class JsonValues implements RowConverter.ScalarConverter {
     }
   }
 
-  private static @Nullable Object readValue(JsonParser parser) throws IOException {
+  private static @Nullable Object readValue(JsonParser parser, ValueBudget budget)
+      throws IOException {
+    budget.addValues(1);
     return switch (parser.currentToken()) {
       case START_OBJECT -> {
         Map<String, @Nullable Object> members = new LinkedHashMap<>();
         for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
           checkArgument(!members.containsKey(key), "the key '%s' occurs twice", key);
           parser.nextToken();
-          members.put(key, readValue(parser));
+          members.put(key, readValue(parser, budget));
         }
         yield members;
       }
       case START_ARRAY -> {
         List<@Nullable Object> elements = new ArrayList<>();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          elements.add(readValue(parser));
+          elements.add(readValue(parser, budget));
         }
         yield elements;
       }

@@ -62,7 +62,7 @@ final class RowConverter {
    * Replaces each value of {@code row} with the form that {@link Input.Rows#readRows} describes.
    */
   void convertRow(@Nullable Object[] row, int[] namedIndexes) {
-    convertValues(columns, row, namedIndexes, columnScalars);
+    convertValues(columns, row, namedIndexes, columnScalars, new ValueBudget());
   }
 
   /** Returns the struct members of the rows that have been converted. */
@@ -71,22 +71,26 @@ final class RowConverter {
   }
 
   private void convertValues(
-      List<Field> fields, @Nullable Object[] values, int[] namedIndexes, ScalarConverter scalars) {
+      List<Field> fields,
+      @Nullable Object[] values,
+      int[] namedIndexes,
+      ScalarConverter scalars,
+      ValueBudget budget) {
     int valueCount = allowsOmissions ? namedIndexes.length : values.length;
     for (int position = 0; position < valueCount; position++) {
       int index = allowsOmissions ? namedIndexes[position] : position;
-      values[index] = convertValue(fields.get(index), values[index], scalars);
+      values[index] = convertValue(fields.get(index), values[index], scalars, budget);
     }
   }
 
   private @Nullable Object convertValue(
-      Field field, @Nullable Object value, ScalarConverter scalars) {
+      Field field, @Nullable Object value, ScalarConverter scalars, ValueBudget budget) {
     try {
       Object converted = null;
       if (value != null) {
         converted =
             field.type().isNested()
-                ? convertContainer(field, value)
+                ? convertContainer(field, value, budget)
                 : scalars.convertScalar(field.type(), value);
       }
       checkArgument(
@@ -98,23 +102,25 @@ final class RowConverter {
     }
   }
 
-  private Object convertContainer(Field field, Object value) {
+  private Object convertContainer(Field field, Object value, ValueBudget budget) {
     Type type = field.type();
     if (type instanceof ListType list && value instanceof Collection<?> elements) {
       List<@Nullable Object> converted = new ArrayList<>(elements.size());
       elements.forEach(
-          element -> converted.add(convertValue(list.element(), element, nestedScalars)));
+          element -> converted.add(convertValue(list.element(), element, nestedScalars, budget)));
       return converted;
     }
     if (type instanceof MapType map && value instanceof Map<?, ?> entries) {
-      return convertMap(map, entries);
+      return convertMap(map, entries, budget);
     }
     if (type instanceof StructType struct && value instanceof Map<?, ?> members) {
       FieldIndex index = requireNonNull(membersByStructId.get(field.id()));
       int[] indexes = index.getIndexes(members.keySet());
+      // An omitted member has no text, but takes a slot.
+      budget.addValues(struct.fields().size());
       memberUsage.recordStruct(struct, indexes);
       @Nullable Object[] values = index.arrangeValues(indexes, members.values());
-      convertValues(struct.fields(), values, indexes, nestedScalars);
+      convertValues(struct.fields(), values, indexes, nestedScalars, budget);
       return Arrays.asList(values);
     }
     throw InvalidValueException.createMismatch(
@@ -123,16 +129,17 @@ final class RowConverter {
         type instanceof ListType ? "expected an array" : "expected an object or a map");
   }
 
-  private Map<Object, @Nullable Object> convertMap(MapType type, Map<?, ?> entries) {
+  private Map<Object, @Nullable Object> convertMap(
+      MapType type, Map<?, ?> entries, ValueBudget budget) {
     Map<Object, @Nullable Object> converted = new LinkedHashMap<>();
     Set<Value> keys = new HashSet<>();
     for (Map.Entry<?, ?> entry : entries.entrySet()) {
-      Object key = requireNonNull(convertValue(type.key(), entry.getKey(), nestedScalars));
+      Object key = requireNonNull(convertValue(type.key(), entry.getKey(), nestedScalars, budget));
       checkArgument(
           keys.add(Value.of(type.key().type(), key)),
           "the key '%s' equals an earlier key",
           entry.getKey());
-      converted.put(key, convertValue(type.value(), entry.getValue(), nestedScalars));
+      converted.put(key, convertValue(type.value(), entry.getValue(), nestedScalars, budget));
     }
     return converted;
   }
