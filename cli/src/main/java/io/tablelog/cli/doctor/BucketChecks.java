@@ -59,6 +59,12 @@ final class BucketChecks {
           "old versions stay, so cleanup frees no space and erased rows remain",
           "Add a lifecycle rule with NoncurrentVersionExpiration, and without NewerNoncurrentVersions or a size filter.");
     }
+    if (!bucket.removesDeleteMarkers()) {
+      return Finding.createWarning(
+          name,
+          "each deleted object leaves a delete marker forever, and many of those slow listings down",
+          "Add a lifecycle rule with ExpiredObjectDeleteMarker.");
+    }
     int dayCount = bucket.noncurrentExpirationDays().getAsInt();
     String expiration =
         "old versions expire after " + dayCount + " days, which erasure takes in addition";

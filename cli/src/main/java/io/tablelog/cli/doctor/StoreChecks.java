@@ -6,9 +6,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Stopwatch;
 import io.tablelog.storage.CreateResult;
+import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectNotFoundException;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StoredObject;
+import io.tablelog.storage.s3.S3ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +25,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Checks what Tablelog needs from any store, with one probe object that it deletes afterwards. */
+/** Checks what Tablelog needs from any store, with probe objects that it deletes afterwards. */
 final class StoreChecks {
   private static final int RACING_WRITER_COUNT = 8;
   private static final int LATENCY_SAMPLE_COUNT = 11;
@@ -38,6 +40,8 @@ final class StoreChecks {
       "Use a service that enforces If-None-Match: *, with no proxy that drops the header, or a file system with hard links.";
   private static final String REPLACE_FIX =
       "Erasure needs If-Match on PUT; use a service version that enforces it.";
+  private static final String LISTING_FIX =
+      "Use a service whose listings are sorted, show new objects at once, and honour start-after.";
   private static final String WRITE_FIX =
       "A writer needs s3:PutObject, and kms:GenerateDataKey with SSE-KMS. If a policy requires encryption or ACL headers, set TABLELOG_S3_ENCRYPTION, TABLELOG_S3_KMS_KEY_ID or TABLELOG_S3_ACL. A directory must be writable.";
 
@@ -72,6 +76,9 @@ final class StoreChecks {
     if (!findings.runCheck("write", this::writeProbe, FAIL, WRITE_FIX)) {
       return;
     }
+    if (store instanceof S3ObjectStore bucket) {
+      findings.runCheck("encryption", name -> checkBucketKey(name, bucket), WARN, WRITE_FIX);
+    }
     findings.runCheck("clock", this::compareClocks, FAIL, WRITE_FIX);
     findings.runCheck("latency", this::measureLatency, WARN, WRITE_FIX);
     findings.runCheck(
@@ -92,7 +99,31 @@ final class StoreChecks {
         "conditional replace", name -> replaceProbe(name, isDeleted), FAIL, REPLACE_FIX);
     if (isDeleted) {
       store.deleteObjects(List.of(probeKey)).join();
+      findings.runCheck("listing order", this::checkListingOrder, FAIL, LISTING_FIX);
     }
+  }
+
+  private Finding checkListingOrder(String name) {
+    List<String> keys = Stream.of("-b", "-c", "-a").map(probeKey::concat).toList();
+    try {
+      keys.forEach(key -> store.putObject(key, createContent()).join());
+      List<ObjectInfo> listed = store.listObjects(probeKey, keys.get(2)).join().objects();
+      return listed.stream().map(ObjectInfo::key).toList().equals(keys.subList(0, 2))
+          ? Finding.createPass(name, "a listing is sorted, and starts after a given key")
+          : Finding.createFailure(
+              name, "a listing has other keys or another order than expected", LISTING_FIX);
+    } finally {
+      store.deleteObjects(keys).join();
+    }
+  }
+
+  private Finding checkBucketKey(String name, S3ObjectStore bucket) {
+    return bucket.readLacksBucketKey(probeKey).join()
+        ? Finding.createWarning(
+            name,
+            "new objects have SSE-KMS without a Bucket Key, so each request calls KMS, which charges for it and may throttle it",
+            "Set BucketKeyEnabled in the bucket's default encryption.")
+        : Finding.createPass(name, "new objects have no SSE-KMS, or a Bucket Key");
   }
 
   private Finding readAbsentKey(String name) {

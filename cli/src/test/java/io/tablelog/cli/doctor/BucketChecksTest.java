@@ -20,9 +20,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class BucketChecksTest {
   @ParameterizedTest
-  @CsvSource({"7,PASS", "8,WARN"})
-  void warnsIfOldVersionsExpireLate(int dayCount, Finding.Status expectedStatus) {
-    BucketConfiguration bucket = new BucketConfiguration(List.of(), true, OptionalInt.of(dayCount));
+  @CsvSource({"7,true,PASS", "8,true,WARN", "7,false,WARN"})
+  void warnsIfOldVersionsOrDeleteMarkersStay(
+      int dayCount, boolean removesMarkers, Finding.Status expectedStatus) {
+    BucketConfiguration bucket =
+        new BucketConfiguration(List.of(), true, OptionalInt.of(dayCount), removesMarkers);
 
     assertThat(BucketChecks.checkVersioning("Versioning", bucket, true).status())
         .isEqualTo(expectedStatus);

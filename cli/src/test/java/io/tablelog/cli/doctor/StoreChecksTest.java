@@ -40,6 +40,20 @@ class StoreChecksTest {
     assertThat(memory.listObjects("", "").join().objects()).isEmpty();
   }
 
+  @Test
+  void detectsStoreThatIgnoresTheStartOfAListing() throws IOException {
+    ObjectStore memory = new MemoryObjectStore(InstantSource.system());
+    ObjectStore store =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                method.getName().equals("listObjects")
+                    ? memory.listObjects((String) arguments[0], "")
+                    : method.invoke(memory, arguments));
+    assertThat(listFailedChecks(store)).containsExactly("listing order");
+    assertThat(memory.listObjects("", "").join().objects()).isEmpty();
+  }
+
   private static Stream<String> listFailedChecks(ObjectStore store) throws IOException {
     Findings findings = new Findings();
     new StoreChecks(store, "table", findings).checkWrites();

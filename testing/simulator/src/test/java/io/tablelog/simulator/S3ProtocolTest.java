@@ -10,6 +10,7 @@ import io.tablelog.simulator.S3TestClient.Result;
 import io.tablelog.simulator.fault.LatencyProfile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -207,6 +208,21 @@ class S3ProtocolTest {
     writer.deleteObject("multipart");
     assertThat(writer.sendRequest("POST", target, completion).status()).isEqualTo(200);
     assertThat(writer.getObject("multipart").status()).isEqualTo(404);
+  }
+
+  @Test
+  void givesAMultipartObjectTheTimeOfItsInitiation() {
+    String target = "dated?uploadId=" + createUpload("dated");
+    Instant afterInitiation = Instant.now();
+    String completion =
+        formatCompletion(writer.putObject(target + "&partNumber=1", "part").getHeader("ETag"));
+
+    writer.sendRequest("POST", target, completion);
+
+    assertThat(reader.getObject("?list-type=2&prefix=dated").findElements("LastModified"))
+        .map(Instant::parse)
+        .singleElement()
+        .matches(time -> !time.isAfter(afterInitiation));
   }
 
   @Test

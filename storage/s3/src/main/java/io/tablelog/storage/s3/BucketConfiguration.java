@@ -20,11 +20,13 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  *     a storage class that cannot be read at once
  * @param noncurrentExpirationDays the shortest time after which all of its noncurrent versions are
  *     deleted
+ * @param removesDeleteMarkers whether S3's delete marker goes with the last version of its key
  */
 public record BucketConfiguration(
     List<String> destructiveRuleIds,
     boolean abortsIncompleteUploads,
-    OptionalInt noncurrentExpirationDays) {
+    OptionalInt noncurrentExpirationDays,
+    boolean removesDeleteMarkers) {
   private static final Set<String> ARCHIVE_CLASSES = Set.of("GLACIER", "DEEP_ARCHIVE");
 
   static BucketConfiguration readConfiguration(S3Transport transport, String prefix) {
@@ -73,7 +75,13 @@ public record BucketConfiguration(
                         && expiration.noncurrentDays() != null
                         && expiration.newerNoncurrentVersions() == null)
             .mapToInt(NoncurrentVersionExpiration::noncurrentDays)
-            .min());
+            .min(),
+        coveringRules.stream()
+            .map(LifecycleRule::expiration)
+            .anyMatch(
+                expiration ->
+                    expiration != null
+                        && Boolean.TRUE.equals(expiration.expiredObjectDeleteMarker())));
   }
 
   private static List<LifecycleRule> readRules(S3Transport transport) {

@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +32,9 @@ final class S3FileTransfers {
   private static final int MAX_PART_COUNT = 10_000;
   private static final int XML_BYTES_PER_PART = 200;
   private static final int MAX_UPLOAD_ATTEMPTS = 8;
+
+  /** S3 may take several minutes to assemble the parts, and sends whitespace meanwhile. */
+  private static final Duration MAX_ASSEMBLY_TIME = Duration.ofMinutes(15);
 
   private final S3Transport transport;
   private final S3ObjectRequests objects;
@@ -230,7 +234,11 @@ final class S3FileTransfers {
         retryOperation(
             () ->
                 transport.sendRequest(
-                    SdkHttpMethod.POST, key, parts.size() * XML_BYTES_PER_PART, call));
+                    SdkHttpMethod.POST,
+                    key,
+                    parts.size() * XML_BYTES_PER_PART,
+                    MAX_ASSEMBLY_TIME,
+                    call));
   }
 
   /** The upload id is no longer valid, so only a new upload can establish the object's content. */

@@ -6,6 +6,7 @@ import io.tablelog.storage.BlockingExecutor;
 import io.tablelog.storage.ListPage;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectKeys;
+import io.tablelog.storage.StorageException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,8 +49,23 @@ final class S3Listings {
         }
       }
       if (!objects.isEmpty() || !page.isTruncated()) {
+        checkOrder(startAfter, objects);
         return new ListPage(objects, page.isTruncated());
       }
+    }
+  }
+
+  /** Callers page by the last key, so they would skip objects or repeat a page forever. */
+  private void checkOrder(String startAfter, List<ObjectInfo> objects) {
+    String previousKey = startAfter;
+    for (ObjectInfo object : objects) {
+      if (ObjectKeys.ORDER.compare(object.key(), previousKey) <= 0) {
+        throw new StorageException(
+            "A listing has key=%s after key=%s; use a service that sorts listings and honours start-after"
+                .formatted(rootPrefix + object.key(), rootPrefix + previousKey),
+            false);
+      }
+      previousKey = object.key();
     }
   }
 

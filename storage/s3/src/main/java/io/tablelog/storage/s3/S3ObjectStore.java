@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import software.amazon.awssdk.services.s3.model.ServerSideEncryption;
 
 /**
  * A store in one prefix of an S3 bucket. The service must enforce {@code If-None-Match: *}.
@@ -199,6 +200,16 @@ public final class S3ObjectStore implements ObjectStore {
    */
   public CompletableFuture<Boolean> readIsVersioned() {
     return listingExecutor.submitOperation(() -> BucketConfiguration.readIsVersioned(transport));
+  }
+
+  /** Returns whether the object {@code key} has SSE-KMS, but no S3 Bucket Key. */
+  public CompletableFuture<Boolean> readLacksBucketKey(String key) {
+    return listingExecutor.submitOperation(
+        () ->
+            Retries.retryOperation(() -> objects.headObject(resolveKey(key)))
+                .filter(object -> object.serverSideEncryption() == ServerSideEncryption.AWS_KMS)
+                .filter(object -> !Boolean.TRUE.equals(object.bucketKeyEnabled()))
+                .isPresent());
   }
 
   /** Needs the permission {@code s3:GetLifecycleConfiguration}. */

@@ -119,6 +119,12 @@ final class S3Transport implements AutoCloseable {
    * @throws StorageException for an error response or a network error
    */
   <T> T sendRequest(SdkHttpMethod method, String key, int bodyByteCount, Call<T> call) {
+    return sendRequest(method, key, bodyByteCount, Duration.ZERO, call);
+  }
+
+  /** Also allows the service {@code processingTime}, during which it must keep sending bytes. */
+  <T> T sendRequest(
+      SdkHttpMethod method, String key, int bodyByteCount, Duration processingTime, Call<T> call) {
     S3Client startedClient = awaitClient();
     for (int attempt = 1; ; attempt++) {
       AwsCredentials usedCredentials = awaitCredentials();
@@ -129,7 +135,9 @@ final class S3Transport implements AutoCloseable {
       Route route = endpoint.getTarget();
       boolean responded = true;
       try {
-        T result = call.sendWith(startedClient, addUploadTimeout(route.overrides(), bodyByteCount));
+        T result =
+            call.sendWith(
+                startedClient, addUploadTimeout(route.overrides(), bodyByteCount, processingTime));
         lastFailure = Optional.empty();
         return result;
       } catch (AwsServiceException response) {
@@ -198,10 +206,12 @@ final class S3Transport implements AutoCloseable {
 
   /** The socket timeout covers reads only; a write to a paused peer would block forever. */
   private AwsRequestOverrideConfiguration addUploadTimeout(
-      AwsRequestOverrideConfiguration overrides, int bodyByteCount) {
+      AwsRequestOverrideConfiguration overrides, int bodyByteCount, Duration processingTime) {
     return bodyByteCount <= NONBLOCKING_BODY_BYTES
         ? overrides
-        : overrides.toBuilder().apiCallAttemptTimeout(computeUploadTimeout(bodyByteCount)).build();
+        : overrides.toBuilder()
+            .apiCallAttemptTimeout(computeUploadTimeout(bodyByteCount).plus(processingTime))
+            .build();
   }
 
   private Duration computeUploadTimeout(int bodyByteCount) {

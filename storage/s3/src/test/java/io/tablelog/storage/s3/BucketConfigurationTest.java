@@ -35,6 +35,22 @@ class BucketConfigurationTest {
         .hasValue(3);
   }
 
+  @Test
+  void reportsARuleThatRemovesDeleteMarkers() {
+    LifecycleRule rule =
+        LifecycleRule.builder()
+            .status(ExpirationStatus.ENABLED)
+            .expiration(expiration -> expiration.expiredObjectDeleteMarker(true))
+            .build();
+
+    BucketConfiguration configuration = BucketConfiguration.summarizeRules(List.of(rule), "w/");
+
+    assertThat(configuration.removesDeleteMarkers()).isTrue();
+    assertThat(configuration.destructiveRuleIds()).isEmpty();
+    assertThat(BucketConfiguration.summarizeRules(List.of(), "w/").removesDeleteMarkers())
+        .isFalse();
+  }
+
   private static BucketConfiguration summarizeRule(LifecycleRuleFilter.Builder filter) {
     LifecycleRule rule =
         LifecycleRule.builder()

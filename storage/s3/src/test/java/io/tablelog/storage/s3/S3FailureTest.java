@@ -14,6 +14,8 @@ import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
 import io.tablelog.storage.ThrottledException;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -390,6 +392,84 @@ class S3FailureTest {
     // The failing endpoint has fewer requests in flight, so only its penalty can divert a retry.
     assertThat(Stream.generate(() -> catchThrowable(store.getObject("key")::join)).limit(5))
         .containsNull();
+  }
+
+  /** The list of 41 parts is too large for a request without a total timeout. */
+  @Test
+  void waitsWhileTheServiceAssemblesAnUpload(@TempDir Path directory) throws IOException {
+    Path source = directory.resolve("source");
+    try (RandomAccessFile file = new RandomAccessFile(source.toFile(), "rw")) {
+      file.setLength(41L * (8 << 20));
+    }
+    Duration requestTimeout = Duration.ofSeconds(2);
+    URI endpoint =
+        startServer(
+            exchange -> {
+              exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+              exchange.getResponseHeaders().add("ETag", "part");
+              if (!exchange.getRequestMethod().equals("POST")) {
+                sendBody(exchange, 200, "");
+              } else if (exchange.getRequestURI().getQuery().startsWith("uploads")) {
+                sendBody(
+                    exchange,
+                    200,
+                    "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>");
+              } else {
+                sendSlowCompletion(exchange, requestTimeout.plusSeconds(1));
+              }
+            });
+
+    try (ObjectStore store =
+        new S3ObjectStore(createSettings(endpoint).withRequestTimeout(requestTimeout), "bucket")) {
+      assertThat(store.uploadFile("key", source)).succeedsWithin(Duration.ofMinutes(2));
+    }
+  }
+
+  private static void sendSlowCompletion(HttpExchange exchange, Duration delay) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(200, 0);
+      OutputStream body = exchange.getResponseBody();
+      for (int index = 0; index < 30; index++) {
+        body.write(' ');
+        body.flush();
+        Uninterruptibles.sleepUninterruptibly(delay.dividedBy(30));
+      }
+      body.write(
+          "<CompleteMultipartUploadResult><ETag>whole</ETag></CompleteMultipartUploadResult>"
+              .getBytes(UTF_8));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', b, a", "a, a, b"})
+  void refusesAListingThatIsUnsortedOrIgnoresItsStart(
+      String startAfter, String first, String second) throws IOException {
+    String object =
+        "<Contents><Key>%s</Key><Size>1</Size><LastModified>2026-01-01T00:00:00Z</LastModified></Contents>";
+    String listing =
+        "<ListBucketResult><IsTruncated>false</IsTruncated>%s%s</ListBucketResult>"
+            .formatted(object.formatted(first), object.formatted(second));
+    ObjectStore store = openStore(startServer(exchange -> sendBody(exchange, 200, listing)));
+
+    assertFailure(store.listObjects("", startAfter), false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"aws:kms, false, true", "aws:kms, true, false", "AES256, false, false"})
+  void reportsKmsWithoutABucketKey(String encryption, String hasBucketKey, boolean expected)
+      throws IOException {
+    URI endpoint =
+        startServer(
+            exchange -> {
+              exchange.getResponseHeaders().add("x-amz-server-side-encryption", encryption);
+              exchange
+                  .getResponseHeaders()
+                  .add("x-amz-server-side-encryption-bucket-key-enabled", hasBucketKey);
+              sendBody(exchange, 200, "");
+            });
+
+    assertThat(((S3ObjectStore) openStore(endpoint)).readLacksBucketKey("key").join())
+        .isEqualTo(expected);
   }
 
   /** That thread never ends, so it would keep the class loader of a finished Flink job. */

@@ -141,13 +141,15 @@ public final class MultipartUploads {
       ObjectName name, String uploadId, Upload upload, Precondition precondition) {
     StoredObject object = upload.object();
     Upload completed = new Upload(Upload.State.COMPLETED, object, upload.targetVersion());
+    // As on S3, the object has the time of the upload's start, with which its id begins.
+    long initiatedMillis = Long.parseLong(uploadId.substring(0, uploadId.indexOf('-')), 16);
     long tag = Hashing.sha256().hashString(uploadId, UTF_8).asLong();
     Predicate<Value> isPublished = value -> value.hasTaggedWrite(tag, upload.targetVersion());
     return objects
         .updateObject(
             name,
             isPublished.negate().and(precondition::isSatisfied),
-            value -> object.replaceValue(value, tag))
+            value -> object.replaceValue(value, tag, initiatedMillis))
         .thenCompose(
             update -> {
               if (!update.isApplied() && !isPublished.test(update.current())) {

@@ -49,12 +49,13 @@ public record StoredObject(
 
   /** Returns the value that replaces {@code current} with this object, modified now. */
   Value replaceValue(Value current) {
-    return replaceValue(current, ThreadLocalRandom.current().nextLong());
+    return replaceValue(
+        current, ThreadLocalRandom.current().nextLong(), System.currentTimeMillis());
   }
 
-  Value replaceValue(Value current, long tag) {
+  Value replaceValue(Value current, long tag, long modifiedMillis) {
     StoredObject modified =
-        new StoredObject(size, etag, System.currentTimeMillis(), headers, blobs, inlineContent);
+        new StoredObject(size, etag, modifiedMillis, headers, blobs, inlineContent);
     return current.withTaggedContent(tag, modified.encodeMetadata(), inlineContent);
   }
 
