@@ -60,6 +60,16 @@ groups:
           description: >-
             Check storage latency and jvm_gc_collection_seconds. If the status page's committer
             keeps changing, look for direct writers or differing server lists.
+      - alert: TablelogSlowBatches
+        expr: >-
+          histogram_quantile(0.99, sum by (instance, le)
+          (rate(tablelog_request_duration_seconds_bucket{method="batch"}[5m]))) > 2.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          description: >-
+            Upserts or small appends wait in the sequencer. The status page's batch latency names the
+            table. Check storage latency, the sequencer's cores, and statements on the same rows.
       - alert: TablelogSequencerFailover
         expr: >-
           rate(tablelog_sequencer_batches_total{outcome="unavailable"}[5m]) > 0 or

@@ -7,7 +7,6 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Transaction;
-import io.tablelog.testing.KnownBugs;
 import io.tablelog.testing.ObjectText;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -242,18 +241,31 @@ class PurgeCommandTest {
   }
 
   @Test
+  void erasesTheExpiredTableOfAFreeName() throws IOException {
+    runner.runText("alter", "t", "--set-property=retention=0s");
+    runner.runText("drop", "t");
+    runner.runText("create", "t", "--schema=email string", "--property=retention=0s");
+    runner.runText("rename", "t", "q");
+
+    assertThat(runner.runJson("purge", "t").get("complete").asBoolean()).isTrue();
+
+    assertThat(ObjectText.findFiles(warehouse, "FIRST")).isEmpty();
+    assertThat(runner.runFailure(2, "purge", "t")).contains("renamed to q");
+  }
+
+  @Test
   void erasesADroppedTableByNameAfterItsSuccessorIsRenamed() throws Exception {
     runner.runText("drop", "t");
     runner.runText("create", "t", "--schema=email string, region string");
     runner.runText("rename", "t", "q");
     assertThat(ObjectText.findFiles(warehouse, "FIRST")).isNotEmpty();
 
-    CommandRunner.Result result = runner.runCommand("purge", "t", "--retention=0s");
-
-    KnownBugs.expectFailure(
-        "purge-refuses-name-of-renamed-successor",
-        "Table t does not exist in .*; it was renamed to q",
-        () -> assertThat(result.exitCode()).as("%s", result.errorOutput()).isZero());
+    assertThat(runner.runText("purge", "t", "--retention=0s"))
+        .contains("again on t/ with --version");
+    runner.runText(
+        "query",
+        "SELECT * FROM q",
+        "--version=" + (runner.runJson("describe", "q").get("version").asLong() - 1));
     assertThat(runner.runJson("purge", "t/", "--retention=0s").get("complete").asBoolean())
         .isTrue();
     assertThat(ObjectText.findFiles(warehouse, "FIRST")).isEmpty();

@@ -93,12 +93,16 @@ public final class BatchGroups {
     return Blocking.awaitCommit(outcome);
   }
 
-  /** Reports an outage as an unknown outcome, because an earlier call may have sent the batch. */
-  public static <T> CompletableFuture<T> translateOutage(Throwable failure) {
+  /**
+   * Maps a batch's failure to a public exception. An outage becomes an unknown outcome, because an
+   * earlier call may have sent the batch.
+   */
+  public static <T> CompletableFuture<T> translateFailure(Throwable failure) {
+    RuntimeException translated = Failures.translateFailure(failure);
     return CompletableFuture.failedFuture(
-        Failures.translateFailure(failure) instanceof TableUnavailableException outage
-            ? Failures.createUnknownOutcome(outage)
-            : failure);
+        translated instanceof TableUnavailableException
+            ? Failures.createUnknownOutcome(translated)
+            : translated);
   }
 
   /** Like {@link AsyncTransaction#commitGroup}, but it needs no lease of its own. */

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.internal.Internal;
 import io.tablelog.client.internal.catalog.TableCreator;
 import io.tablelog.client.internal.connection.LocalEngines;
+import io.tablelog.client.internal.migration.ImportingTables;
 import io.tablelog.client.internal.sequencing.SequencerClient;
 import io.tablelog.client.internal.support.Blocking;
 import io.tablelog.client.internal.support.ExternalStores;
@@ -344,6 +345,7 @@ public final class Catalog implements AutoCloseable {
                       engine,
                       getObjectStore().getLocation(""),
                       stores::getDirectory,
+                      root -> new ImportingTables(this, root).findEngines(),
                       ExternalStores::resolveLinks,
                       visitor,
                       commitVisitor)));

@@ -6,6 +6,7 @@ import static io.tablelog.cli.framework.Quantities.formatCount;
 import io.tablelog.cli.framework.CommandFailedException;
 import io.tablelog.cli.table.DialectOption;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.internal.catalog.FormerDrops;
 import io.tablelog.client.internal.catalog.NamedVersions;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.ErasureDelay;
@@ -146,6 +147,10 @@ public final class PurgeCommand extends EngineCommand {
 
   /** Returns the table's directory if its name does not identify the version of {@code result}. */
   private Optional<String> findAmbiguousDirectory(Catalog catalog, PurgeResult result) {
+    Optional<FormerDrops.Drop> drop = FormerDrops.findDropOfFreeName(catalog, tableName);
+    if (drop.isPresent()) {
+      return drop.map(FormerDrops.Drop::directory);
+    }
     String directory = catalog.resolveDirectory(tableName);
     return NamedVersions.findRefusal(catalog, tableName, directory, result.version())
         .map(refusal -> directory);

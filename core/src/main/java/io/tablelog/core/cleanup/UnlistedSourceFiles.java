@@ -77,6 +77,8 @@ public final class UnlistedSourceFiles {
    * and owner marker, a warehouse under the root, and a directory that another table has adopted.
    *
    * @param resolveLinks gives all locations of one file the same spelling
+   * @param findImporters yields the other tables that may list files under a root. No file can be
+   *     imported from a root that has its marker.
    * @param commitVisitor gets the Delta commit files instead, which must be emptied and not
    *     deleted, if the root still has the fence and this table's marker
    */
@@ -84,6 +86,7 @@ public final class UnlistedSourceFiles {
       TableEngine engine,
       String warehouseLocation,
       Function<String, Directory> openRoot,
+      Function<String, CompletableFuture<List<TableEngine>>> findImporters,
       UnaryOperator<String> resolveLinks,
       Consumer<String> visitor,
       Consumer<String> commitVisitor) {
@@ -107,6 +110,7 @@ public final class UnlistedSourceFiles {
                                           openRoot.apply(source.getRoot()),
                                           warehouseLocation,
                                           hashes,
+                                          findImporters,
                                           visitor,
                                           commitVisitor)));
             });
@@ -116,34 +120,67 @@ public final class UnlistedSourceFiles {
       MigrationSource source,
       Directory root,
       String warehouseLocation,
-      long[] hashes,
+      long[] ownHashes,
+      Function<String, CompletableFuture<List<TableEngine>>> findImporters,
       Consumer<String> visitor,
       Consumer<String> commitVisitor) {
     return RootOwnership.readMarker(engine, head.getHeader(), source, root)
         .thenCompose(
-            ownership ->
-                ownership == RootOwnership.OTHER_TABLE
-                    ? completedFuture(null)
-                    : DeltaLogOwnership.hasFencedLog(engine, head.getHeader(), source, root)
-                        .thenCompose(
-                            hasFencedLog ->
-                                listNestedRoots(root)
-                                    .thenCompose(
-                                        nestedRoots ->
-                                            visitRoot(
-                                                source,
-                                                root,
-                                                nestedRoots,
-                                                warehouseLocation,
-                                                hashes,
-                                                location ->
-                                                    (hasFencedLog
-                                                                && MigrationSources.isCommitFile(
-                                                                    source, location)
-                                                            ? commitVisitor
-                                                            : selectVisitor(
-                                                                ownership, source, visitor))
-                                                        .accept(location)))));
+            ownership -> {
+              if (ownership == RootOwnership.OTHER_TABLE) {
+                return completedFuture(null);
+              }
+              CompletableFuture<long[]> hashes =
+                  ownership == RootOwnership.NO_MARKER
+                      ? findImporters
+                          .apply(source.getRoot())
+                          .thenCompose(importers -> addListedHashes(ownHashes, importers))
+                      : completedFuture(ownHashes);
+              Consumer<String> fileVisitor = selectVisitor(ownership, source, visitor);
+              return hashes.thenCompose(
+                  listed ->
+                      visitUnlisted(
+                          source, root, warehouseLocation, listed, fileVisitor, commitVisitor));
+            });
+  }
+
+  private CompletableFuture<Void> visitUnlisted(
+      MigrationSource source,
+      Directory root,
+      String warehouseLocation,
+      long[] hashes,
+      Consumer<String> visitor,
+      Consumer<String> commitVisitor) {
+    return DeltaLogOwnership.hasFencedLog(engine, head.getHeader(), source, root)
+        .thenCompose(
+            hasFencedLog -> {
+              Consumer<String> dispatcher =
+                  location ->
+                      (hasFencedLog && MigrationSources.isCommitFile(source, location)
+                              ? commitVisitor
+                              : visitor)
+                          .accept(location);
+              return listNestedRoots(root)
+                  .thenCompose(
+                      nestedRoots ->
+                          visitRoot(
+                              source, root, nestedRoots, warehouseLocation, hashes, dispatcher));
+            });
+  }
+
+  /** Yields the sorted union of {@code ownHashes} and those of the files of {@code importers}. */
+  private CompletableFuture<long[]> addListedHashes(long[] ownHashes, List<TableEngine> importers) {
+    ImmutableLongArray.Builder union = ImmutableLongArray.builder().addAll(ownHashes);
+    return CleanupContext.runInOrder(
+            importers.stream().filter(other -> !other.getName().equals(engine.getName())).toList(),
+            other ->
+                other
+                    .confirmHead()
+                    .thenCompose(
+                        state ->
+                            new UnlistedSourceFiles(other, state, resolveLinks).readListedHashes())
+                    .thenAccept(union::addAll))
+        .thenApply(unused -> union.build().stream().sorted().toArray());
   }
 
   /** The original of a copied table may list the objects that the copy does not. */

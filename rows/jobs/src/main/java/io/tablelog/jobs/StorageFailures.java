@@ -4,6 +4,7 @@ import io.tablelog.client.Table;
 import io.tablelog.client.TableUnavailableException;
 import io.tablelog.client.TablelogException;
 import io.tablelog.client.VersionUnavailableException;
+import io.tablelog.client.internal.support.Failures;
 import io.tablelog.storage.StorageException;
 import java.util.function.Supplier;
 
@@ -15,11 +16,12 @@ public final class StorageFailures {
     try {
       return operation.get();
     } catch (StorageException failure) {
-      String message = String.valueOf(failure.getMessage());
-      throw failure.isRetryable()
-          ? new TableUnavailableException(message, failure)
-          : new TablelogException(message, failure);
+      throw translateFailure(failure);
     }
+  }
+
+  public static RuntimeException translateFailure(StorageException failure) {
+    return Failures.translateFailure(failure);
   }
 
   /**

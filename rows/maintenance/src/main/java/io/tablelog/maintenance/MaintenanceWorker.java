@@ -3,9 +3,13 @@ package io.tablelog.maintenance;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.Table;
+import io.tablelog.client.internal.catalog.FormerDrops;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicate;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.service.TableNames;
 import io.tablelog.jobs.ProgressListener;
+import io.tablelog.jobs.StorageFailures;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.compaction.CompactionScope;
 import io.tablelog.jobs.compaction.Compactor;
@@ -14,10 +18,12 @@ import io.tablelog.jobs.compaction.LocalGroupCopier;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.write.WriterOptions;
+import io.tablelog.storage.StorageException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
@@ -64,7 +70,9 @@ public final class MaintenanceWorker implements AutoCloseable {
             .flatMap(List::stream)
             .toList();
     if (!failures.isEmpty()) {
-      throw failures.get(0);
+      throw failures.get(0) instanceof StorageException failure
+          ? StorageFailures.translateFailure(failure)
+          : failures.get(0);
     }
     List<MaintenanceStatus> statuses = listStatuses();
     if (statuses.isEmpty()) {
@@ -84,15 +92,17 @@ public final class MaintenanceWorker implements AutoCloseable {
    */
   public PurgeResult purgeTable(String name, Predicate priorityFilter, CleanupOptions options)
       throws InterruptedException {
-    return new PurgeJob(
-            catalog,
-            name,
-            OptionalLong.empty(),
-            options,
-            fileStores,
-            copier,
-            /* coversOnlyDirectory= */ false)
-        .runPurge(priorityFilter);
+    Optional<FormerDrops.Drop> drop = FormerDrops.findDropOfFreeName(catalog, name);
+    if (drop.isPresent()) {
+      // The directory's current table was not named, so it keeps its retention.
+      return resumePurge(
+          TableNames.referToDirectory(drop.get().directory()),
+          drop.get().version(),
+          Predicates.alwaysTrue(),
+          CleanupOptions.DEFAULT);
+    }
+    return runPurge(
+        name, OptionalLong.empty(), priorityFilter, options, /* coversOnlyDirectory= */ false);
   }
 
   /**
@@ -106,15 +116,8 @@ public final class MaintenanceWorker implements AutoCloseable {
   public PurgeResult resumePurge(
       String name, long version, Predicate priorityFilter, CleanupOptions options)
       throws InterruptedException {
-    return new PurgeJob(
-            catalog,
-            name,
-            OptionalLong.of(version),
-            options,
-            fileStores,
-            copier,
-            /* coversOnlyDirectory= */ false)
-        .runPurge(priorityFilter);
+    return runPurge(
+        name, OptionalLong.of(version), priorityFilter, options, /* coversOnlyDirectory= */ false);
   }
 
   /**
@@ -124,22 +127,32 @@ public final class MaintenanceWorker implements AutoCloseable {
   public PurgeResult resumeDirectoryPurge(
       String name, long version, Predicate priorityFilter, CleanupOptions options)
       throws InterruptedException {
-    return new PurgeJob(
-            catalog,
-            name,
-            OptionalLong.of(version),
-            options,
-            fileStores,
-            copier,
-            /* coversOnlyDirectory= */ true)
-        .runPurge(priorityFilter);
+    return runPurge(
+        name, OptionalLong.of(version), priorityFilter, options, /* coversOnlyDirectory= */ true);
+  }
+
+  private PurgeResult runPurge(
+      String name,
+      OptionalLong version,
+      Predicate priorityFilter,
+      CleanupOptions options,
+      boolean coversOnlyDirectory)
+      throws InterruptedException {
+    try {
+      return new PurgeJob(catalog, name, version, options, fileStores, copier, coversOnlyDirectory)
+          .runPurge(priorityFilter);
+    } catch (StorageException failure) {
+      throw StorageFailures.translateFailure(failure);
+    }
   }
 
   /** Returns whether {@link #deleteStandaloneExports} has anything to delete. */
   public boolean hasStandaloneExports(String name) {
-    return new StandaloneExports(catalog.getObjectStore())
-        .findDelay(catalog.resolveDirectory(name))
-        .isPresent();
+    return StorageFailures.callTranslated(
+        () ->
+            new StandaloneExports(catalog.getObjectStore())
+                .findDelay(catalog.resolveDirectory(name))
+                .isPresent());
   }
 
   /**
@@ -148,7 +161,11 @@ public final class MaintenanceWorker implements AutoCloseable {
    * with that name in another directory needs a call with its {@code DIRECTORY/}.
    */
   public void deleteStandaloneExports(String name) {
-    new StandaloneExports(catalog.getObjectStore()).deleteExports(catalog.resolveDirectory(name));
+    try {
+      new StandaloneExports(catalog.getObjectStore()).deleteExports(catalog.resolveDirectory(name));
+    } catch (StorageException failure) {
+      throw StorageFailures.translateFailure(failure);
+    }
   }
 
   /** Maintains the tables in the background until {@link #close}. Failed work is repeated. */

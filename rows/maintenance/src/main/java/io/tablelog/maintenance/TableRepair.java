@@ -31,10 +31,12 @@ import io.tablelog.core.runtime.HedgingObjectStore;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.state.TableState;
+import io.tablelog.jobs.StorageFailures;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.PrefixedObjectStore;
+import io.tablelog.storage.StorageException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -104,6 +106,8 @@ public final class TableRepair {
     } catch (DamagedPartException | CorruptLogException damage) {
       throw new TablelogException(
           "Cannot repair table %s: %s".formatted(name, damage.getMessage()), damage);
+    } catch (StorageException failure) {
+      throw StorageFailures.translateFailure(failure);
     }
   }
 
@@ -112,6 +116,10 @@ public final class TableRepair {
    * table from opening. Returns false, and changes nothing, if the hint is not beyond the log.
    */
   public boolean acceptLogTruncation() {
+    return StorageFailures.callTranslated(this::lowerHint);
+  }
+
+  private boolean lowerHint() {
     long hintedSequence = Transfers.awaitResult(LogHint.readHint(store));
     long headSequence = Transfers.awaitResult(LogHint.listHighestSequence(store, 0));
     if (hintedSequence <= headSequence || findReplicaGuard().isPresent()) {

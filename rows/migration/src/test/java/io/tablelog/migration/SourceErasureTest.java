@@ -104,6 +104,7 @@ class SourceErasureTest extends MigrationTestBase {
     Path liveFile = source.writeFile(2, 8).path();
     importFiles(catalog.createTable("staging", definition), source.root, ImportMode.STRICT);
     catalog.renameTable("staging", NAME);
+    Path strayFile = source.writeFile(3, 8).path();
     assertThat(loadTable().getSnapshot().scanFiles(Predicates.equal("part", 2)))
         .map(loadTable()::getLocation)
         .contains(liveFile.toString());
@@ -111,10 +112,11 @@ class SourceErasureTest extends MigrationTestBase {
 
     catalog.visitUnlistedSourceFiles(NAME + "/", locations::add);
 
-    KnownBugs.expectFailure(
-        "fix14-advised-source-list-names-live-file",
-        "not to contain",
-        () -> assertThat(locations).doesNotContain(liveFile.toString()));
+    assertThat(locations).doesNotContain(liveFile.toString()).contains(strayFile.toString());
+    catalog.dropTable(NAME);
+    locations.clear();
+    catalog.visitUnlistedSourceFiles(NAME + "/", locations::add);
+    assertThat(locations).doesNotContain(liveFile.toString()).contains(strayFile.toString());
   }
 
   @Test

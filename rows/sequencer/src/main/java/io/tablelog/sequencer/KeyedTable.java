@@ -100,7 +100,7 @@ public final class KeyedTable {
             environment,
             changes,
             previous == null ? member : member.withPredecessor(previous))
-        .exceptionallyCompose(BatchGroups::translateOutage)
+        .exceptionallyCompose(BatchGroups::translateFailure)
         .thenCompose(result -> IgnoredChanges.completeCounts(table, batch, result))
         .thenApply(
             result ->

@@ -12,7 +12,6 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StorageException;
-import io.tablelog.testing.KnownBugs;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -41,10 +40,7 @@ final class DeniedReadTest {
       assertThat(KeyedTable.of(reader.loadTable("t")).lookUpRows(Map.of("id", 1)))
           .containsExactly(Map.of("id", 1, "name", "old"));
     }
-    KnownBugs.expectFailure(
-        "denied-read-throws-storage-exception",
-        "StorageException",
-        () -> assertThat(failure).isInstanceOf(TablelogException.class));
+    assertThat(failure).isInstanceOf(TablelogException.class);
   }
 
   private static void upsertName(Table table, String name) {

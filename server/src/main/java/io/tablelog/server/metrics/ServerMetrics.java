@@ -159,6 +159,7 @@ public final class ServerMetrics {
     batches.labelValues(outcome).inc();
     if (response.hasResult()) {
       recordAnswer("batch", latencyNanos);
+      getStatistics(request.getTable()).recordBatch(latencyNanos);
     }
     String message =
         switch (response.getOutcomeCase()) {

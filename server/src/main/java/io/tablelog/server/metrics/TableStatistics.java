@@ -10,15 +10,25 @@ public final class TableStatistics {
   private static final int SAMPLE_COUNT = 512;
   private static final int RATE_WINDOW_SECONDS = 10;
 
-  /** The commits' rate over the last 10 seconds, and the latency of the last 512. */
+  /**
+   * The commits' rate over the last 10 seconds, and the latency of the last 512 commits and of the
+   * last 512 batches for the sequencer.
+   */
   public record Summary(
-      long commitCount, double commitsPerSecond, double commitP50Ms, double commitP99Ms) {}
+      long commitCount,
+      double commitsPerSecond,
+      double commitP50Ms,
+      double commitP99Ms,
+      double batchP50Ms,
+      double batchP99Ms) {}
 
   private final Scheduler scheduler;
   private final float[] latenciesMs = new float[SAMPLE_COUNT];
+  private final float[] batchLatenciesMs = new float[SAMPLE_COUNT];
   private final long[] bucketSeconds = new long[RATE_WINDOW_SECONDS];
   private final long[] bucketCounts = new long[RATE_WINDOW_SECONDS];
   private long commitCount;
+  private long batchCount;
 
   TableStatistics(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -32,6 +42,11 @@ public final class TableStatistics {
     bucketSeconds[index] = second;
   }
 
+  /** A batch's latency includes its wait in the sequencer, unlike that of its group's commit. */
+  synchronized void recordBatch(long latencyNanos) {
+    batchLatenciesMs[(int) (batchCount++ % SAMPLE_COUNT)] = latencyNanos / 1e6f;
+  }
+
   public synchronized Summary summarizeStatistics() {
     double nowSeconds = scheduler.getNanoTime() / 1e9;
     long oldestSecond = (long) nowSeconds - RATE_WINDOW_SECONDS + 1;
@@ -40,13 +55,21 @@ public final class TableStatistics {
             .filter(index -> bucketSeconds[index] >= oldestSecond)
             .mapToLong(index -> bucketCounts[index])
             .sum();
-    float[] sorted =
-        Arrays.copyOf(latenciesMs, (int) Math.max(1, Math.min(commitCount, SAMPLE_COUNT)));
-    Arrays.sort(sorted);
+    float[] commits = sortSamples(latenciesMs, commitCount);
+    float[] batches = sortSamples(batchLatenciesMs, batchCount);
     return new Summary(
         commitCount,
         recentCount / (nowSeconds - oldestSecond),
-        sorted[sorted.length / 2],
-        sorted[sorted.length * 99 / 100]);
+        commits[commits.length / 2],
+        commits[commits.length * 99 / 100],
+        batches[batches.length / 2],
+        batches[batches.length * 99 / 100]);
+  }
+
+  private static float[] sortSamples(float[] samples, long recordedCount) {
+    float[] sorted =
+        Arrays.copyOf(samples, (int) Math.max(1, Math.min(recordedCount, SAMPLE_COUNT)));
+    Arrays.sort(sorted);
+    return sorted;
   }
 }

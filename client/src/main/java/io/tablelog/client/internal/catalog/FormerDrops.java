@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Sets;
 import io.tablelog.client.Catalog;
+import io.tablelog.client.TableNotFoundException;
 import io.tablelog.client.TableUnavailableException;
 import io.tablelog.client.TablelogException;
 import io.tablelog.client.internal.support.MissingObjects;
@@ -20,6 +21,7 @@ import io.tablelog.core.format.DirectoryEntry;
 import io.tablelog.core.log.ReplicaGuardException;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.TableNames;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +51,9 @@ public final class FormerDrops {
   private final boolean hasPredecessor;
 
   private final List<DirectoryEntry> candidates;
+
+  /** The version that dropped a table in {@code directory}. */
+  public record Drop(String directory, long version) {}
 
   /**
    * Lists the directories that the searches will read, which exclude {@code ownDirectory}.
@@ -100,6 +105,24 @@ public final class FormerDrops {
         return Optional.empty();
       }
       throw failure;
+    }
+  }
+
+  /**
+   * Returns an unerased drop under {@code name}, if the name resolves to no directory because the
+   * dropped table's successor has been renamed.
+   */
+  public static Optional<Drop> findDropOfFreeName(Catalog catalog, String name) {
+    try {
+      var unused = catalog.resolveDirectory(name);
+      return Optional.empty();
+    } catch (TableNotFoundException free) {
+      return new FormerDrops(catalog, name, /* ownDirectory= */ "", Set.of())
+              .findDropVersions(new HashSet<>(), /* searchesReusedDirectories= */ true)
+              .entrySet()
+              .stream()
+              .findFirst()
+              .map(drop -> new Drop(drop.getKey(), drop.getValue()));
     }
   }
 

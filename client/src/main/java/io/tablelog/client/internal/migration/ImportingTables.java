@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 /**
  * Finds the tables of a warehouse that may list files of a location, as far as the caller may read.
  */
-record ImportingTables(Catalog catalog, String location) {
+public record ImportingTables(Catalog catalog, String location) {
   private static final int CONCURRENCY = 16;
 
   /**
@@ -56,27 +56,63 @@ record ImportingTables(Catalog catalog, String location) {
    * Blocks.
    */
   Map<String, String> findDroppedFiles() {
-    // A table stays listed if the process that dropped it could not write the catalog.
-    CompletableFuture<List<String>> names =
-        skipUnreadable(catalog.getAsync().listDroppedTables(), List.<DroppedTable>of())
-            .thenCombine(
-                skipUnreadable(catalog.getAsync().listTables(), List.<String>of()),
-                (dropped, listed) ->
-                    Stream.concat(
-                            dropped.stream()
-                                .map(table -> TableNames.referToDirectory(table.directory())),
-                            listed.stream())
-                        .toList());
     return Blocking.awaitResult(
-            names.thenCompose(
-                all ->
-                    Futures.mapConcurrently(
-                        all,
-                        CONCURRENCY,
-                        name -> skipUnreadable(findDroppedFile(name), Optional.empty()))))
+            listReferences()
+                .thenCompose(
+                    all ->
+                        Futures.mapConcurrently(
+                            all,
+                            CONCURRENCY,
+                            name -> skipUnreadable(findDroppedFile(name), Optional.empty()))))
         .stream()
         .flatMap(Optional::stream)
         .collect(toImmutableMap(Map.Entry::getKey, Map.Entry::getValue, (first, second) -> first));
+  }
+
+  /** Yields the tables, live or dropped, of which a retained version may list such a file. */
+  public CompletableFuture<List<TableEngine>> findEngines() {
+    return listReferences()
+        .thenCompose(
+            names ->
+                Futures.mapConcurrently(
+                    names,
+                    CONCURRENCY,
+                    name -> skipUnreadable(selectEngine(name), Optional.empty())))
+        .thenApply(engines -> engines.stream().flatMap(Optional::stream).toList());
+  }
+
+  private CompletableFuture<Optional<TableEngine>> selectEngine(String name) {
+    return Failures.callTranslated(
+        () ->
+            catalog
+                .getAsync()
+                .resolveDirectory(name)
+                .thenApply(catalog::getEngine)
+                .thenCompose(
+                    engine ->
+                        engine
+                            .confirmHead()
+                            .thenApply(
+                                head ->
+                                    Optional.of(engine)
+                                        .filter(
+                                            unused ->
+                                                !head.getHeader().hasDefinition()
+                                                    || findLastVersion(head.getHeader())
+                                                        .isPresent()))));
+  }
+
+  private CompletableFuture<List<String>> listReferences() {
+    // A table stays listed if the process that dropped it could not write the catalog.
+    return skipUnreadable(catalog.getAsync().listDroppedTables(), List.<DroppedTable>of())
+        .thenCombine(
+            skipUnreadable(catalog.getAsync().listTables(), List.<String>of()),
+            (dropped, listed) ->
+                Stream.concat(
+                        dropped.stream()
+                            .map(table -> TableNames.referToDirectory(table.directory())),
+                        listed.stream())
+                    .toList());
   }
 
   private CompletableFuture<Optional<Map.Entry<String, String>>> findDroppedFile(String name) {
