@@ -3,6 +3,7 @@ package io.tablelog.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import io.tablelog.client.BatchId;
@@ -51,6 +52,44 @@ class UpsertCommandTest {
         "tag",
         "--primary-key",
         "id");
+  }
+
+  @Test
+  void keepsTheColumnsOfTwoJobsAndCountsTheChangedRows() throws IOException {
+    runner.runText(
+        "create",
+        "users",
+        "--schema=id int, name string, seen int, tag string, tag_seen int",
+        "--primary-key=id",
+        "--sequence-column=seen");
+    String names = writeFile("names.csv", "id,name,seen\n1,Ann,20\n2,Bob,20\n");
+    String tags = writeFile("tags.csv", "id,tag,tag_seen\n1,new,2\n1,late,1\n");
+    assertThat(runner.runFailure(2, "upsert", "users", names, "--no-batch-id"))
+        .contains("allow-ignored-changes");
+    runner.runText("upsert", "users", names, "--no-batch-id", "--allow-ignored-changes");
+    runner.runText("alter", "users", "--sequence-group=tag_seen=tag");
+
+    List<JsonNode> results =
+        List.of(
+            runner.runJson("upsert", "users", tags, "--no-batch-id"),
+            runner.runJson("delete", "users", "--where=id = 2", "--no-batch-id"));
+
+    for (Iterable<JsonNode> commits :
+        List.of(results, runner.runJson("history", "users", "--limit=2"))) {
+      assertThat(commits)
+          .map(
+              commit ->
+                  Stream.of("inserted", "updated", "deleted", "ignored")
+                      .map(name -> commit.get(name + "_row_count").asInt())
+                      .toList())
+          .containsExactly(List.of(0, 1, 0, 1), List.of(0, 0, 1, 0));
+    }
+    assertThat(runner.runJson("query", "SELECT name, tag FROM users").toString())
+        .isEqualTo("[{\"name\":\"Ann\",\"tag\":\"new\"}]");
+    assertThat(runner.runJson("describe", "users").get("sequence_groups").toString())
+        .isEqualTo("{\"tag_seen\":[\"tag\"]}");
+    runner.runText("alter", "users", "--sequence-group=tag_seen=");
+    assertThat(runner.runJson("describe", "users").get("sequence_groups")).isEmpty();
   }
 
   @Test

@@ -22,8 +22,15 @@ public final class UpsertCommand extends FileJobCommand {
       description = "A column of the files. A row with the value d there deletes its key.")
   private @Nullable String operationColumn;
 
+  @Option(
+      names = "--allow-ignored-changes",
+      description =
+          "Let rows omit columns that a sequence column orders. Late rows are ignored as a whole.")
+  private boolean allowsIgnoredChanges;
+
   @Override
   Job createJob(DataEngine engine, Table table) {
-    return engine.upsertRowsWithOwnSequencer(table, createSource(), operationColumn);
+    return engine.upsertRowsWithOwnSequencer(
+        table, createSource(), operationColumn, allowsIgnoredChanges);
   }
 }

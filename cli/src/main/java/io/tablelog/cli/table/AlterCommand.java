@@ -118,7 +118,7 @@ public final class AlterCommand extends TableCommand {
   @Option(
       names = "--drop-primary-key",
       order = 22,
-      description = "Remove the key and any sequence column, and keep their values.")
+      description = "Remove the key, its sequence column and groups, and keep their values.")
   private boolean dropsPrimaryKey;
 
   /** The old key goes first and the new one comes last, so that either's columns can change too. */
@@ -132,6 +132,7 @@ public final class AlterCommand extends TableCommand {
     if (!keyColumns.isEmpty()) {
       changes.add(SchemaChange.setPrimaryKey(keyColumns, keyOptions.getSequenceColumn()));
     }
+    changes.addAll(keyOptions.listGroupChanges());
     return changes;
   }
 

@@ -6,6 +6,7 @@ import io.tablelog.client.Table;
 import io.tablelog.client.TableExistsException;
 import io.tablelog.core.schema.PartitionSpec;
 import io.tablelog.core.schema.Schema;
+import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -71,6 +72,8 @@ public final class CreateCommand extends CatalogCommand {
       definition =
           definition.withPrimaryKey(keyOptions.getColumns(), keyOptions.getSequenceColumn());
     }
+    definition =
+        definition.applyChanges(keyOptions.listGroupChanges().toArray(SchemaChange[]::new));
     try {
       printTable(catalog.createTable(tableName, definition), true);
     } catch (TableExistsException e) {

@@ -39,6 +39,7 @@ public final class DescribeCommand extends TableCommand {
       List<String> partitionBy,
       List<String> primaryKey,
       @Nullable String sequenceColumn,
+      Map<String, List<String>> sequenceGroups,
       Map<String, String> properties) {}
 
   @Mixin private final VersionOptions versionOptions = new VersionOptions();
@@ -74,6 +75,7 @@ public final class DescribeCommand extends TableCommand {
                 .flatMap(key -> key.findSequenceField(definition.getSchema()))
                 .map(Field::name)
                 .orElse(null),
+            definition.describeSequenceGroups(),
             definition.getProperties());
     if (getOptions().isJson()) {
       getConsole().printJson(result);
@@ -116,6 +118,11 @@ public final class DescribeCommand extends TableCommand {
                   ? ""
                   : "; the sequence column is " + result.sequenceColumn()));
     }
+    result
+        .sequenceGroups()
+        .forEach(
+            (sequence, columns) ->
+                printField("Group", sequence + " orders " + String.join(", ", columns)));
     result.properties().forEach((key, value) -> printField("Property", key + "=" + value));
     getConsole().printLine("");
     printItems(

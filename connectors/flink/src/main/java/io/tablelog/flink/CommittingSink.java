@@ -160,7 +160,9 @@ final class CommittingSink extends TablelogSink
       boolean isRescaled = context.getTaskInfo().getNumberOfParallelSubtasks() > plannedWriterCount;
       var mode =
           new ChangeWriter.Mode(
-              statement.defersDeletes(), isRescaled ? rescaledOrderCheck : orderCheck);
+              statement.defersDeletes(),
+              isRescaled ? rescaledOrderCheck : orderCheck,
+              settings.allowsIgnoredChanges());
       return (store, allocatePath, rowListener) ->
           new ChangeWriter(settings.definition(), mode, store, allocatePath, rowListener);
     }

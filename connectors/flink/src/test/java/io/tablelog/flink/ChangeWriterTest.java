@@ -66,7 +66,8 @@ class ChangeWriterTest {
       ChangeWriter writer =
           new ChangeWriter(
               table.getDefinition(),
-              new ChangeWriter.Mode(defersDeletes, KeyOrigins.Check.NONE),
+              new ChangeWriter.Mode(
+                  defersDeletes, KeyOrigins.Check.NONE, /* allowsIgnoredChanges= */ true),
               table.getObjectStore(),
               new WriterLease(table, Duration.ofDays(1))::allocatePath,
               rows -> {});
@@ -115,7 +116,10 @@ class ChangeWriterTest {
             (store, allocatePath, rowListener) ->
                 new ChangeWriter(
                     settings.definition(),
-                    new ChangeWriter.Mode(/* defersDeletes= */ false, KeyOrigins.Check.NONE),
+                    new ChangeWriter.Mode(
+                        /* defersDeletes= */ false,
+                        KeyOrigins.Check.NONE,
+                        /* allowsIgnoredChanges= */ true),
                     store,
                     allocatePath,
                     rowListener),

@@ -10,7 +10,9 @@ import io.tablelog.core.schema.Value;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.sequencer.ChangeBatch;
 import io.tablelog.sequencer.ChangeBatchBuilder;
+import io.tablelog.sequencer.ChangeBatchParts;
 import io.tablelog.sequencer.KeyLookup;
+import io.tablelog.sequencer.rules.PartialUpsertException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -57,6 +59,7 @@ final class ChangeResolver {
   private final BitSet keyIndexes = new BitSet();
   private final BitSet sequenceIndexes = new BitSet();
   private final ChangeBatchBuilder changes;
+  private final Set<BitSet> completeColumnSets = new HashSet<>();
 
   /** The keys on whose rows a change depends. */
   private final Set<List<@Nullable Value>> trackedKeys = new HashSet<>();
@@ -71,7 +74,7 @@ final class ChangeResolver {
   private ChangeResolver(TableDefinition definition, InvalidRecords invalidRecords) {
     this.invalidRecords = invalidRecords;
     this.columns = definition.getSchema().getFields();
-    this.changes = ChangeBatch.builder(definition);
+    this.changes = ChangeBatch.builder(definition).allowIgnoredChanges();
     this.partialKeyIndex = new PartialKeyIndex(columns, keyIndexes);
     definition.getKeyFields().forEach(column -> keyIndexes.set(columns.indexOf(column)));
     definition
@@ -85,7 +88,8 @@ final class ChangeResolver {
       Snapshot snapshot,
       FileStores fileStores,
       InvalidRecords invalidRecords,
-      List<DecodedRecord> records) {
+      List<DecodedRecord> records,
+      boolean allowsIgnoredChanges) {
     ChangeResolver resolver = new ChangeResolver(snapshot.getDefinition(), invalidRecords);
     resolver.loadRows(
         records,
@@ -93,13 +97,35 @@ final class ChangeResolver {
             KeyLookup.findRows(table, snapshot, fileStores, keyFields, keys, selected));
     for (DecodedRecord record : records) {
       try {
+        if (!allowsIgnoredChanges && record.change() instanceof Change.Upsert upsert) {
+          resolver.checkComplete(upsert);
+        }
         resolver.applyRecord(record);
+      } catch (PartialUpsertException partial) {
+        // The configuration is at fault, so errors.tolerance must not skip every such record.
+        throw new ConnectException(
+            "The record at %s needs %s=true. %s"
+                .formatted(
+                    InvalidRecords.formatLocation(record.record()),
+                    SinkSettings.ALLOW_IGNORED_CHANGES,
+                    partial.getMessage()),
+            partial);
       } catch (IllegalArgumentException invalid) {
         resolver.rejectRecord(record, invalid);
       }
     }
     resolver.deferred.values().forEach(resolver::rejectUpserts);
     return resolver.changes.build();
+  }
+
+  /** A placeholder shows that this source owns the column, so it does not count as omitted. */
+  private void checkComplete(Change.Upsert upsert) {
+    BitSet ownedColumns = (BitSet) upsert.row().namedColumns().clone();
+    ownedColumns.or(upsert.placeholderColumns());
+    if (!completeColumnSets.contains(ownedColumns)) {
+      ChangeBatchParts.checkComplete(changes, ownedColumns);
+      completeColumnSets.add(ownedColumns);
+    }
   }
 
   private interface Lookup {

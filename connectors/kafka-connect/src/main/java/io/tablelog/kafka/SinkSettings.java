@@ -33,6 +33,7 @@ final class SinkSettings extends AbstractConfig {
   }
 
   static final String ADD_COLUMNS = "tablelog.add-columns";
+  static final String ALLOW_IGNORED_CHANGES = "tablelog.allow-ignored-changes";
   static final String MODE = "tablelog.mode";
   static final String REPLICA_IDENTITY = "tablelog.replica-identity";
   private static final String ISOLATION_LEVEL = "consumer.override.isolation.level";
@@ -89,6 +90,12 @@ final class SinkSettings extends AbstractConfig {
               ConfigDef.Range.between(0, Duration.ofHours(1).toMillis()),
               Importance.MEDIUM,
               "How long a task collects records before it commits them.")
+          .define(
+              ALLOW_IGNORED_CHANGES,
+              ConfigDef.Type.BOOLEAN,
+              false,
+              Importance.MEDIUM,
+              "Whether a record may omit columns that a sequence column orders. A late record is ignored as a whole.")
           .define(
               ADD_COLUMNS,
               ConfigDef.Type.BOOLEAN,
@@ -321,6 +328,10 @@ final class SinkSettings extends AbstractConfig {
 
   Duration getCommitInterval() {
     return Duration.ofMillis(getLong(COMMIT_INTERVAL));
+  }
+
+  boolean allowsIgnoredChanges() {
+    return getBoolean(ALLOW_IGNORED_CHANGES);
   }
 
   boolean addsColumns() {

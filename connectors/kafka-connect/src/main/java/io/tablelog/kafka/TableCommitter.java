@@ -149,7 +149,13 @@ record TableCommitter(Table table, SinkSettings settings, InvalidRecords invalid
           batches.add(
               decodeChanges(snapshot.getDefinition(), buffer, compaction, partitions, decoded));
           changes.add(
-              ChangeResolver.buildBatch(table, snapshot, fileStores, invalidRecords, decoded));
+              ChangeResolver.buildBatch(
+                  table,
+                  snapshot,
+                  fileStores,
+                  invalidRecords,
+                  decoded,
+                  settings.allowsIgnoredChanges()));
         }
       }
     }

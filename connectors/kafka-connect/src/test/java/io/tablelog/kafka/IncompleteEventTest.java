@@ -87,6 +87,21 @@ class IncompleteEventTest extends SinkFixture {
     assertThat(lookUpRows(1)).containsExactly(Map.of("id", 1L, "seen", 11L, "name", "stored"));
   }
 
+  @Test
+  void failsAtAPartialRecordUnderASequenceColumnDespiteTheErrorTolerance() {
+    createTable("upsert", "id bigint, seen bigint, name string");
+    table.alterTable(SchemaChange.setPrimaryKey(List.of("id"), "seen"));
+    produceValue(Map.of("id", 1, "seen", 10, "name", "stored"));
+    produceValue(Map.of("id", 1, "seen", 11));
+
+    assertThatThrownBy(this::drainWithErrors)
+        .hasMessageContaining(SinkSettings.ALLOW_IGNORED_CHANGES);
+
+    properties.put(SinkSettings.ALLOW_IGNORED_CHANGES, "true");
+    assertThat(drainWithErrors()).isEmpty();
+    assertThat(lookUpRows(1)).containsExactly(Map.of("id", 1L, "seen", 11L, "name", "stored"));
+  }
+
   /** Without source positions, only the delete in the same commit settles the update. */
   @ParameterizedTest
   @CsvSource({"debezium, 1", "debezium, 100", "upsert, 100"})

@@ -8,7 +8,6 @@ import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +17,16 @@ import org.apache.spark.sql.catalyst.util.QuotingUtils;
 import org.apache.spark.sql.connector.catalog.TableChange;
 import scala.collection.immutable.Seq;
 
-/** Presents a table's primary key and sequence column as table properties, which are not stored. */
+/**
+ * Presents a table's primary key, sequence column and sequence groups as table properties, which
+ * are not stored.
+ */
 final class KeyProperties {
   private static final String PRIMARY_KEY = "primary-key";
   private static final String SEQUENCE_COLUMN = "sequence-column";
+
+  /** With the name of a sequence column appended, the key of the columns that it orders. */
+  private static final String GROUP_PREFIX = "sequence-group.";
 
   /** Matches a comma outside backticks. */
   private static final Splitter NAME_SPLITTER =
@@ -30,7 +35,9 @@ final class KeyProperties {
   private KeyProperties() {}
 
   static boolean isKeyProperty(String name) {
-    return name.equals(PRIMARY_KEY) || name.equals(SEQUENCE_COLUMN);
+    return name.equals(PRIMARY_KEY)
+        || name.equals(SEQUENCE_COLUMN)
+        || name.startsWith(GROUP_PREFIX);
   }
 
   static boolean changesKey(TableChange change) {
@@ -54,6 +61,13 @@ final class KeyProperties {
               key.findSequenceField(definition.getSchema())
                   .ifPresent(field -> properties.put(SEQUENCE_COLUMN, quoteName(field)));
             });
+    definition
+        .describeSequenceGroups()
+        .forEach(
+            (sequenceColumn, columns) ->
+                properties.put(
+                    GROUP_PREFIX + QuotingUtils.quoteIfNeeded(sequenceColumn),
+                    columns.stream().map(QuotingUtils::quoteIfNeeded).collect(joining(","))));
     return properties;
   }
 
@@ -61,33 +75,59 @@ final class KeyProperties {
   static TableDefinition declareKey(TableDefinition definition, Map<String, String> properties) {
     return parseKey(properties)
         .map(key -> definition.withPrimaryKey(key.columns(), key.sequenceColumn()))
-        .orElse(definition);
+        .orElse(definition)
+        .applyChanges(
+            properties.entrySet().stream()
+                .filter(property -> property.getKey().startsWith(GROUP_PREFIX))
+                .map(property -> parseGroup(property.getKey(), property.getValue()))
+                .toArray(SchemaChange[]::new));
   }
 
   /**
    * Converts those of {@code changes} that satisfy {@link #changesKey}. Removing the key removes
-   * the sequence column too.
+   * the sequence column and the groups too.
    */
   static List<SchemaChange> convertChanges(TableDefinition definition, TableChange... changes) {
     List<SchemaChange> result = new ArrayList<>();
     Map<String, String> properties = describeKey(definition);
+    List<SchemaChange> groupChanges = new ArrayList<>();
+    boolean replacesKey = false;
     for (TableChange change : changes) {
-      if (change instanceof TableChange.SetProperty set && changesKey(set)) {
+      if (change instanceof TableChange.SetProperty set
+          && set.property().startsWith(GROUP_PREFIX)) {
+        groupChanges.add(parseGroup(set.property(), set.value()));
+      } else if (change instanceof TableChange.RemoveProperty remove
+          && remove.property().startsWith(GROUP_PREFIX)) {
+        result.add(parseGroup(remove.property(), ""));
+      } else if (change instanceof TableChange.SetProperty set && changesKey(set)) {
+        replacesKey = true;
         properties.put(set.property(), set.value());
       } else if (change instanceof TableChange.RemoveProperty remove && changesKey(remove)) {
+        replacesKey = true;
         properties.remove(remove.property());
         properties.remove(SEQUENCE_COLUMN);
         // Another interface can store an ordinary property of this name.
         result.add(SchemaChange.removeProperty(remove.property()));
       }
     }
-    if (Arrays.stream(changes).anyMatch(KeyProperties::changesKey)) {
+    if (replacesKey) {
       result.add(
           parseKey(properties)
               .map(SchemaChange.class::cast)
               .orElseGet(SchemaChange::dropPrimaryKey));
     }
+    result.addAll(groupChanges);
     return result;
+  }
+
+  private static SchemaChange parseGroup(String property, String columns) {
+    return SchemaChange.setSequenceGroup(
+        parseName(property.substring(GROUP_PREFIX.length())),
+        NAME_SPLITTER
+            .omitEmptyStrings()
+            .splitToStream(columns)
+            .map(KeyProperties::parseName)
+            .toList());
   }
 
   private static Optional<SchemaChange.SetPrimaryKey> parseKey(Map<String, String> properties) {

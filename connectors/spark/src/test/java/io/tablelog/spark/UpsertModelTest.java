@@ -135,6 +135,8 @@ class UpsertModelTest extends SparkFixture {
             "true",
             "operation-column",
             "op",
+            "allow-ignored-changes",
+            "true",
             "order-column",
             "o",
             "writer-id",

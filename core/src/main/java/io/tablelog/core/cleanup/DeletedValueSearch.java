@@ -336,6 +336,7 @@ final class DeletedValueSearch {
 
   private boolean hasEarlierVector(DataFile file) {
     return file.getDeletedRowCount() > 0
+        && !MarkerFiles.holdsBound(file)
         && !laterVectorHashes.contains(FileRedaction.getContentHash(file));
   }
 

@@ -151,6 +151,18 @@ public final class TableDefinition implements Serializable {
     return replacePrimaryKey(schema, primaryKey.withSequenceGroup(schema, sequenceColumn, columns));
   }
 
+  /** Returns the names of each {@link SequenceGroup}'s columns, by that of its sequence column. */
+  public Map<String, List<String>> describeSequenceGroups() {
+    Map<String, List<String>> groups = new TreeMap<>();
+    for (SequenceGroup group :
+        primaryKey == null ? List.<SequenceGroup>of() : primaryKey.sequenceGroups()) {
+      groups.put(
+          schema.getField(group.sequenceFieldId()).name(),
+          group.fieldIds().stream().map(fieldId -> schema.getField(fieldId).name()).toList());
+    }
+    return groups;
+  }
+
   private TableDefinition dropPrimaryKey() {
     return primaryKey == null
         ? this

@@ -111,14 +111,41 @@ public final class DataEngine implements AutoCloseable {
    * @param operationColumn a column of the source whose value "d" makes a row a delete, or null
    */
   public Job upsertRows(Table table, RowSource source, @Nullable String operationColumn) {
-    return ChangeBatchReader.createJob(database, table, source, operationColumn, null);
+    return upsertRows(table, source, operationColumn, /* allowsIgnoredChanges= */ false);
+  }
+
+  /**
+   * Like the other form, with {@link io.tablelog.sequencer.ChangeBatchBuilder#allowIgnoredChanges}.
+   */
+  public Job upsertRows(
+      Table table,
+      RowSource source,
+      @Nullable String operationColumn,
+      boolean allowsIgnoredChanges) {
+    return ChangeBatchReader.createJob(
+        database, table, source, operationColumn, allowsIgnoredChanges, null);
   }
 
   /** Like {@link #upsertRows}, for a process that upserts once and exits. */
   public Job upsertRowsWithOwnSequencer(
       Table table, RowSource source, @Nullable String operationColumn) {
+    return upsertRowsWithOwnSequencer(
+        table, source, operationColumn, /* allowsIgnoredChanges= */ false);
+  }
+
+  /** Like {@link #upsertRows(Table, RowSource, String, boolean)}, for such a process. */
+  public Job upsertRowsWithOwnSequencer(
+      Table table,
+      RowSource source,
+      @Nullable String operationColumn,
+      boolean allowsIgnoredChanges) {
     return ChangeBatchReader.createJob(
-        database, table, source, operationColumn, database.getWriterOptions());
+        database,
+        table,
+        source,
+        operationColumn,
+        allowsIgnoredChanges,
+        database.getWriterOptions());
   }
 
   /**

@@ -369,6 +369,7 @@ final class KeyedModelTest extends WarehouseTest {
     ChangeBatch empty = ChangeBatch.builder(writerDefinition).build();
     ChangeBatch stale =
         ChangeBatch.builder(writerDefinition)
+            .allowIgnoredChanges()
             .addUpsert(Map.of("id", 1, "region", "a", "seen", 999, "label", "stale"))
             .build();
     sequencers
@@ -418,7 +419,7 @@ final class KeyedModelTest extends WarehouseTest {
   }
 
   private Batch createBatch() {
-    ChangeBatchBuilder builder = ChangeBatch.builder(writerDefinition);
+    ChangeBatchBuilder builder = ChangeBatch.builder(writerDefinition).allowIgnoredChanges();
     List<KeyChange> changes = new ArrayList<>();
     for (int count = random.nextInt(8); count > 0; count--) {
       boolean isDelete = random.nextInt(4) == 0;

@@ -16,7 +16,6 @@ import io.tablelog.sequencer.MarkerEraser;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
-import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -24,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -197,11 +197,80 @@ class DeleteMarkerTest extends WarehouseTest {
 
     commitChanges(0, "u,1,5");
 
-    List<Object> ids = readIds();
-    KnownBugs.expectFailure(
-        "late-upsert-revives-deleted-row",
-        "Expecting actual: \\[1, 2\\]",
-        () -> assertThat(ids).containsExactly(2));
+    assertThat(readIds()).containsExactly(2);
+    assertThat(purgeUsers(table.getSnapshot().getVersion(), NO_RETENTION).delays())
+        .map(delay -> delay.cause().name())
+        .containsExactly("DELETE_MARKERS");
+    commitChanges(0, "u,1,5");
+    assertThat(readIds()).containsExactly(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"timestamp, false", "timestamp, true", "timestamp_ntz, false", "date, false"})
+  void refusesAnInsertBelowAnExpiredMarkerOfATime(String type, boolean isPurged) throws Exception {
+    createTimedTable(type);
+    commitChanges(0, "u,2,2001-01-01", "d,1,2020-01-10", "d,3,9999-12-31");
+    if (isPurged) {
+      replaceKeysWithDigests();
+    }
+    expireMarkers();
+
+    assertThatThrownBy(() -> commitChanges(0, "u,1,2020-01-09"))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("2020-01-10", "allow-late-inserts");
+    // An update, an insert at the bound, and one above a marker of its own key are not late.
+    commitChanges(0, "u,2,2002-01-01", "u,4,2020-01-10", "d,5,2003-01-01", "u,5,2004-01-01");
+    assertThat(readIds()).containsExactly(2, 4, 5);
+    table.alterTable(SchemaChange.setProperty("allow-late-inserts", "true"));
+    commitChanges(0, "u,1,2020-01-09");
+    assertThat(readIds()).containsExactly(1, 2, 4, 5);
+  }
+
+  @Test
+  void keepsOneBoundThatOnlyRisesUntilATruncation() throws Exception {
+    createTimedTable("date");
+    for (String date : List.of("2020-01-10", "2021-01-10", "2019-01-10")) {
+      commitChanges(0, "d,1," + date);
+      expireMarkers();
+    }
+    long version = table.getSnapshot().getVersion();
+    expireMarkers();
+
+    assertThat(table.getSnapshot().getVersion()).isEqualTo(version);
+    assertThat(listMarkerFiles())
+        .map(MarkerFiles::getBound)
+        .containsExactly(LocalDate.parse("2021-01-10").toEpochDay());
+    assertThat(purgeUsers(version, NO_RETENTION).complete()).isTrue();
+    assertThat(table.verifyTable().problems()).isEmpty();
+    engine.deleteRows(table, "true").commitWithoutBatchId();
+    commitChanges(0, "u,2,2001-01-01");
+    assertThat(readIds()).containsExactly(2);
+    table.restoreVersion(version);
+    assertThatThrownBy(() -> commitChanges(0, "u,2,2001-01-01")).hasMessageContaining("2021-01-10");
+  }
+
+  @Test
+  void hasNoBoundWithASequenceColumnThatIsNoTime() {
+    commitChanges(0, "d,1,30");
+    expireMarkers();
+
+    commitChanges(0, "u,3,1");
+
+    assertThat(readIds()).containsExactly(2, 3);
+  }
+
+  private void createTimedTable(String type) {
+    catalog.dropTable("users");
+    table =
+        catalog.createTable(
+            "users",
+            TableDefinition.parseText("id int, seen " + type, "bucket(4, id)")
+                .withPrimaryKey(List.of("id"), "seen"));
+  }
+
+  private void expireMarkers() {
+    elapsedTime = elapsedTime.plusDays(23);
+    runWorker(0);
   }
 
   @Test
@@ -241,8 +310,10 @@ class DeleteMarkerTest extends WarehouseTest {
   }
 
   private void replaceKeysWithDigests() {
+    int fileCount = listMarkerFiles().size();
+    assertThat(fileCount).isPositive();
     try (FileStores fileStores = new FileStores(Map.of())) {
-      assertThat(new MarkerEraser(table, fileStores).eraseKeys()).isOne();
+      assertThat(new MarkerEraser(table, fileStores).eraseKeys()).isEqualTo(fileCount);
     }
   }
 

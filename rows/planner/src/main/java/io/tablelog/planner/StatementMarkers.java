@@ -40,7 +40,8 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * <p>A round writes markers only for newly deleted rows. If a concurrent upsert or compaction takes
  * such a row away, its marker stays: the key then has a row or a marker that is at least as high.
- * After any other commit that removes rows, the markers of the changed files are written again.
+ * After any other commit that removes rows, or an append below such a marker, the markers of the
+ * changed files are written again.
  */
 final class StatementMarkers {
   private final Transaction transaction;
@@ -63,6 +64,7 @@ final class StatementMarkers {
   private Map<DataFile, RoaringBitmap> replacedMarkers = Map.of();
   private @Nullable SerializableSupplier<StatementPlan> sharedPlan;
   private boolean hasMetRewrite;
+  private boolean hasMetAppend;
 
   /** The markers of one task, with the states of the files that they were written for. */
   private static final class Output {
@@ -114,6 +116,10 @@ final class StatementMarkers {
         entry.members().isEmpty()
             && entry.kind() != HistoryEntry.Kind.COMPACTION
             && entry.removed().fileCount() > 0;
+    hasMetAppend |=
+        entry.kind() != HistoryEntry.Kind.COMPACTION
+            && (entry.members().isEmpty()
+                || entry.members().stream().anyMatch(member -> member.rowCounts().isEmpty()));
   }
 
   /** Must follow each round, and each advance of the read version that needs no round. */
@@ -126,9 +132,37 @@ final class StatementMarkers {
       hasMetRewrite = false;
     }
     if (edits.countRows().deletedRowCount() > 0) {
+      int earlierCount = outputs.size();
       writeMarkers(listUnmarkedRows());
+      if (hasMetAppend && replacesOwnMarkers(earlierCount)) {
+        discardOutdatedOutputs();
+        writeMarkers(listUnmarkedRows());
+      }
     }
+    hasMetAppend = false;
     replaceStoredMarkers();
+  }
+
+  /** Returns whether one of the first outputs has a marker above a row of the later ones. */
+  private boolean replacesOwnMarkers(int earlierCount) {
+    List<DataFile> files =
+        outputs.stream()
+            .limit(earlierCount)
+            .flatMap(output -> output.result.files().stream())
+            .toList();
+    List<MarkerTask> tasks =
+        outputs.stream().skip(earlierCount).map(output -> output.task).toList();
+    return !files.isEmpty()
+        && !tasks.isEmpty()
+        && findReplacedMarkers(tasks, files).stream().anyMatch(positions -> !positions.isEmpty());
+  }
+
+  private List<ImmutableMap<String, RoaringBitmap>> findReplacedMarkers(
+      List<MarkerTask> tasks, List<DataFile> files) {
+    return runTasks(
+        "Finding replaced delete markers",
+        tasks,
+        (shared, task) -> task.findReplacedMarkers(shared, files));
   }
 
   private static Optional<PrimaryKey> findSequencedKey(TableDefinition definition) {
@@ -224,10 +258,7 @@ final class StatementMarkers {
     searching.forEach(output -> output.mayReplaceMarkers = false);
     if (!files.isEmpty()) {
       List<ImmutableMap<String, RoaringBitmap>> results =
-          runTasks(
-              "Finding replaced delete markers",
-              Lists.transform(searching, output -> output.task),
-              (shared, task) -> task.findReplacedMarkers(shared, files));
+          findReplacedMarkers(Lists.transform(searching, output -> output.task), files);
       for (int index = 0; index < results.size(); index++) {
         searching.get(index).mayReplaceMarkers = !results.get(index).isEmpty();
         results

@@ -9,6 +9,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.batch.RowBatch;
+import io.tablelog.sequencer.rules.ChangeRules;
+import io.tablelog.sequencer.rules.UpsertShape;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -27,9 +29,13 @@ import org.jspecify.annotations.Nullable;
  * name.
  */
 public final class ChangeBatchBuilder {
+  private static final String MISSING_VALUE_MESSAGE =
+      "Every change needs a value for the key or sequence column '%s'";
+
   private final TableDefinition definition;
   private final List<Field> tableColumns;
   private final RowBatch rows;
+  private final int keyColumnCount;
   private final int addressColumnCount;
 
   /** For each column of {@link #rows}, its index in the table. */
@@ -44,6 +50,12 @@ public final class ChangeBatchBuilder {
   private final Map<ColumnSet, Integer> operationsByColumnSet = new HashMap<>();
   private final List<NamedFields> columnSets = new ArrayList<>();
   private final ImmutableIntArray.Builder operations = ImmutableIntArray.builder();
+  private final ChangeRules rules;
+
+  /** By index into {@link #columnSets}. Null unless the builder checks values. */
+  private final List<@Nullable UpsertShape> shapes = new ArrayList<>();
+
+  private boolean allowsIgnoredChanges;
   private boolean isBuilt;
 
   ChangeBatchBuilder(TableDefinition definition, boolean checksValues) {
@@ -51,15 +63,28 @@ public final class ChangeBatchBuilder {
     this.definition = definition;
     this.tableColumns = definition.getSchema().getFields();
     this.rows = new RowBatch(ChangeBatch.listColumns(definition));
+    this.keyColumnCount = definition.getKeyFields().size();
     this.addressColumnCount = ChangeBatch.listAddressColumns(definition).size();
     this.tableIndexes = rows.getFields().stream().mapToInt(tableColumns::indexOf).toArray();
     this.partitionValues = new PartitionValues(definition, rows.getFields());
+    this.rules = new ChangeRules(definition.findPrimaryKey().orElseThrow(), rows.getFields());
+  }
+
+  /**
+   * Declares that late changes may be ignored, as when one job writes all columns. Only then may an
+   * upsert omit some of the columns that a sequence column orders.
+   */
+  @CanIgnoreReturnValue
+  public ChangeBatchBuilder allowIgnoredChanges() {
+    allowsIgnoredChanges = true;
+    return this;
   }
 
   /**
    * Sets the columns that {@code row} names, which include the key and any sequence column. The
    * others keep their values, or are null in a new row. A struct is replaced as a whole, so it must
-   * give all of its members in the definition of this builder.
+   * give all of its members in the definition of this builder. With a sequence column, see {@link
+   * #allowIgnoredChanges}.
    */
   @CanIgnoreReturnValue
   public ChangeBatchBuilder addUpsert(Map<String, ?> row) {
@@ -99,18 +124,20 @@ public final class ChangeBatchBuilder {
   @CanIgnoreReturnValue
   ChangeBatchBuilder addUpsert(
       @Nullable Object[] row, BitSet namedColumns, Set<Integer> omittedMemberIds) {
-    appendRow(row, namedColumns::get, /* isWritten= */ true);
+    checkLength(row);
     Integer operation = operationsByColumnSet.get(new ColumnSet(namedColumns, omittedMemberIds));
     if (operation == null) {
+      BitSet columns = reorderColumns(namedColumns);
+      UpsertShape shape = checksValues ? checkColumns(columns) : null;
+      appendUpsert(row, namedColumns, shape);
       operation = columnSets.size();
       operationsByColumnSet.put(
           new ColumnSet((BitSet) namedColumns.clone(), omittedMemberIds), operation);
-      BitSet columns = new BitSet();
-      for (int column = 0; column < tableIndexes.length; column++) {
-        columns.set(column, namedColumns.get(tableIndexes[column]));
-      }
       columnSets.add(
           NamedFields.ofColumns(columns).omitMembers(rows.getFields(), omittedMemberIds::contains));
+      shapes.add(shape);
+    } else {
+      appendUpsert(row, namedColumns, shapes.get(operation));
     }
     operations.add(operation);
     return this;
@@ -121,10 +148,12 @@ public final class ChangeBatchBuilder {
    */
   @CanIgnoreReturnValue
   public ChangeBatchBuilder addDelete(@Nullable Object[] row) {
+    checkLength(row);
     // With a sequence column, the key is written to a marker in its partition.
     appendRow(
         row,
         Ints.asList(tableIndexes).subList(0, addressColumnCount)::contains,
+        addressColumnCount,
         /* isWritten= */ definition.findPrimaryKey().orElseThrow().sequenceFieldId() != 0);
     operations.add(ChangeBatch.DELETE);
     return this;
@@ -143,13 +172,61 @@ public final class ChangeBatchBuilder {
     return rows.getByteCount();
   }
 
-  private void appendRow(@Nullable Object[] row, IntPredicate isNamed, boolean isWritten) {
-    checkUsable();
+  void checkComplete(BitSet namedColumns) {
+    rules.checkComplete(rules.describeUpsert(reorderColumns(namedColumns)));
+  }
+
+  /** Converts indexes of the table's columns to those of {@link #rows}. */
+  private BitSet reorderColumns(BitSet namedColumns) {
+    BitSet columns = new BitSet();
+    for (int column = 0; column < tableIndexes.length; column++) {
+      columns.set(column, namedColumns.get(tableIndexes[column]));
+    }
+    return columns;
+  }
+
+  private UpsertShape checkColumns(BitSet columns) {
+    int missingColumn = columns.nextClearBit(0);
+    if (missingColumn < keyColumnCount) {
+      throw new IllegalArgumentException(
+          MISSING_VALUE_MESSAGE.formatted(rows.getFields().get(missingColumn).name()));
+    }
+    UpsertShape shape = rules.describeUpsert(columns);
+    if (!allowsIgnoredChanges) {
+      rules.checkComplete(shape);
+    }
+    return shape;
+  }
+
+  private void appendUpsert(
+      @Nullable Object[] row, BitSet namedColumns, @Nullable UpsertShape shape) {
+    if (shape != null) {
+      rules.checkGroupValues(
+          shape,
+          column -> !namedColumns.get(tableIndexes[column]) || row[tableIndexes[column]] == null);
+    }
+    // The rules decide whether an upsert may omit the sequence column.
+    appendRow(
+        row,
+        namedColumns::get,
+        namedColumns.get(tableIndexes[addressColumnCount - 1])
+            ? addressColumnCount
+            : keyColumnCount,
+        /* isWritten= */ true);
+  }
+
+  private void checkLength(@Nullable Object[] row) {
     checkArgument(
         row.length == tableIndexes.length,
         "A row has %s values, expected %s",
         row.length,
         tableIndexes.length);
+  }
+
+  /** The first {@code requiredCount} columns of the batch need a value. */
+  private void appendRow(
+      @Nullable Object[] row, IntPredicate isNamed, int requiredCount, boolean isWritten) {
+    checkUsable();
     ChangeBatch.checkSize(rows.getRowCount() + 1L, rows.getByteCount());
     @Nullable Object[] values = new Object[row.length];
     for (int column = 0; column < values.length; column++) {
@@ -157,10 +234,7 @@ public final class ChangeBatchBuilder {
       boolean hasValue = isNamed.test(tableIndexes[column]);
       values[column] = hasValue ? row[tableIndexes[column]] : null;
       if (values[column] == null) {
-        checkArgument(
-            column >= addressColumnCount,
-            "Every change needs a value for the key or sequence column '%s'",
-            field.name());
+        checkArgument(column >= requiredCount, MISSING_VALUE_MESSAGE, field.name());
         checkArgument(field.nullable() || !hasValue, "Column '%s' cannot be null", field.name());
       } else if (checksValues) {
         JavaValues.checkMapKeys(field, values[column]);

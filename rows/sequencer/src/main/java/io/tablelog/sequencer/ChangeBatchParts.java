@@ -68,6 +68,13 @@ public final class ChangeBatchParts {
         : batch;
   }
 
+  /**
+   * Throws what {@code builder} would for upserts of {@code namedColumns}, had it no declaration.
+   */
+  public static void checkComplete(ChangeBatchBuilder builder, BitSet namedColumns) {
+    builder.checkComplete(namedColumns);
+  }
+
   /** Adds an upsert that lacks the nullable struct members {@code omittedMemberIds}. */
   public static void addPartialUpsert(
       ChangeBatchBuilder builder,

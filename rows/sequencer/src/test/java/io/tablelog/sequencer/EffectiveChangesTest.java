@@ -27,7 +27,7 @@ class EffectiveChangesTest {
             .filter(id -> definition.getSchema().getField(id).name().equals("email"))
             .findAny()
             .orElseThrow();
-    ChangeBatchBuilder builder = ChangeBatch.builder(definition);
+    ChangeBatchBuilder builder = ChangeBatch.builder(definition).allowIgnoredChanges();
     for (int index = 0; index < KEY_COUNT * 12; index++) {
       boolean omitsEmail = random.nextInt(4) > 0;
       Object[] row = {

@@ -134,7 +134,10 @@ final class FieldMatchingTest {
     }
 
     keyed.commitWithoutBatchId(
-        ChangeBatch.builder(definition).addUpsert(Map.of("id", 1, "seen", 200)).build());
+        ChangeBatch.builder(definition)
+            .allowIgnoredChanges()
+            .addUpsert(Map.of("id", 1, "seen", 200))
+            .build());
 
     assertThat(table.getSnapshot().getRowCount()).isZero();
   }

@@ -613,7 +613,8 @@ final class SequencerTest {
   }
 
   private ChangeBatch createBatch(List<Consumer<ChangeBatchBuilder>> changes) {
-    ChangeBatchBuilder builder = ChangeBatch.builder(table.getSnapshot().getDefinition());
+    ChangeBatchBuilder builder =
+        ChangeBatch.builder(table.getSnapshot().getDefinition()).allowIgnoredChanges();
     changes.forEach(change -> change.accept(builder));
     return builder.build();
   }

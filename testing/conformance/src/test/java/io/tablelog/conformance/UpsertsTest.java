@@ -23,7 +23,7 @@ class UpsertsTest {
         engines.createTable(
             "id bigint not null, tag string not null, seen bigint, score int not null", "tag");
     table.alterTable(SchemaChange.setPrimaryKey(List.of("id"), "seen"));
-    ChangeBatchBuilder first = ChangeBatch.builder(table.getDefinition());
+    ChangeBatchBuilder first = ChangeBatch.builder(table.getDefinition()).allowIgnoredChanges();
     for (int id = 1; id <= 3; id++) {
       first.addUpsert(Map.of("id", id, "tag", "a", "seen", 1, "score", 5));
     }
@@ -31,6 +31,7 @@ class UpsertsTest {
     KeyedTable.of(table)
         .commitWithoutBatchId(
             ChangeBatch.builder(table.getDefinition())
+                .allowIgnoredChanges()
                 .addUpsert(Map.of("id", 2, "tag", "b", "seen", 2))
                 .addDelete(Map.of("id", 3, "seen", 2))
                 .addDelete(Map.of("id", 9, "seen", 2))

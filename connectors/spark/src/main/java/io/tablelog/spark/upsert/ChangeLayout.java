@@ -1,6 +1,7 @@
 package io.tablelog.spark.upsert;
 
 import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.SequenceGroup;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.spark.convert.SparkSchemas;
@@ -23,7 +24,8 @@ public record ChangeLayout(
     TableDefinition definition,
     List<Field> columns,
     String operationColumn,
-    StructField orderColumn)
+    StructField orderColumn,
+    boolean allowsIgnoredChanges)
     implements Serializable {
 
   /** Returns {@link #columns}, all nullable, because a delete needs no values. */
@@ -68,11 +70,21 @@ public record ChangeLayout(
     return definition.getKeyFields().stream().map(columns::indexOf).toList();
   }
 
+  /** Returns the sequence groups whose sequence column the input has. */
+  List<SequenceGroup> listWrittenGroups() {
+    return definition.findPrimaryKey().orElseThrow().sequenceGroups().stream()
+        .filter(
+            group -> columns.stream().anyMatch(column -> column.id() == group.sequenceFieldId()))
+        .toList();
+  }
+
   /** Returns the fields that order the changes of one key, the most significant first. */
   List<Integer> listOrderOrdinals() {
     Optional<Field> sequence =
         definition.findPrimaryKey().orElseThrow().findSequenceField(definition.getSchema());
-    return Stream.concat(sequence.stream().map(columns::indexOf), Stream.of(getFieldCount() - 1))
+    return Stream.concat(
+            sequence.stream().filter(columns::contains).map(columns::indexOf),
+            Stream.of(getFieldCount() - 1))
         .toList();
   }
 }

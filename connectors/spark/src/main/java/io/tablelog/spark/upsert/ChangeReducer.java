@@ -13,13 +13,16 @@ import io.tablelog.sequencer.OperationCodes;
 import io.tablelog.spark.convert.InternalRows;
 import io.tablelog.spark.convert.Seqs;
 import io.tablelog.storage.ObjectStore;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Ascending$;
 import org.apache.spark.sql.catalyst.expressions.BoundReference;
@@ -33,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns unordered changes into an ordered batch. All upserts of a write name the same columns, so
- * the last change of a key and its last delete determine the result.
+ * the last change of a key and its last delete determine the result, unless the write sets sequence
+ * groups.
  */
 public final class ChangeReducer {
   private final ChangeLayout layout;
@@ -41,9 +45,16 @@ public final class ChangeReducer {
   private final UnsafeProjection keyProjection;
   private final Comparator<InternalRow> changeOrder;
   private final List<Integer> orderOrdinals;
+  private final List<Integer> allOrdinals;
   private final Map<UnsafeRow, KeyChanges> changesByKey = new LinkedHashMap<>();
 
+  /** Null unless the write sets a sequence group. */
+  private final @Nullable GroupedChanges groups;
+
   private static final class KeyChanges {
+    /** All upserts, if the write sets a sequence group. */
+    final List<InternalRow> upserts = new ArrayList<>(0);
+
     InternalRow last;
     boolean endsWithDelete;
     @Nullable InternalRow lastDelete;
@@ -61,17 +72,28 @@ public final class ChangeReducer {
     this.layout = layout;
     rowType = layout.getRowType();
     orderOrdinals = layout.listOrderOrdinals();
+    allOrdinals = IntStream.range(0, layout.columns().size()).boxed().toList();
     keyProjection =
         UnsafeProjection.create(
             Seqs.collect(layout.listKeyOrdinals().stream().map(this::createReference)));
-    changeOrder =
-        new InterpretedOrdering(
-            Seqs.collect(
-                orderOrdinals.stream()
-                    .map(
-                        ordinal ->
-                            SortOrder$.MODULE$.apply(
-                                createReference(ordinal), Ascending$.MODULE$, Seqs.of()))));
+    changeOrder = createOrder(orderOrdinals);
+    groups =
+        layout.listWrittenGroups().isEmpty()
+            ? null
+            : new GroupedChanges(
+                layout,
+                this::createOrder,
+                ordinals -> (first, second) -> hasSameValues(first, second, ordinals));
+  }
+
+  private Comparator<InternalRow> createOrder(List<Integer> ordinals) {
+    return new InterpretedOrdering(
+        Seqs.collect(
+            ordinals.stream()
+                .map(
+                    ordinal ->
+                        SortOrder$.MODULE$.apply(
+                            createReference(ordinal), Ascending$.MODULE$, Seqs.of()))));
   }
 
   /** Reads {@code chunks} in this process, and returns their batch. */
@@ -110,8 +132,12 @@ public final class ChangeReducer {
         changes.isAmbiguous = false;
       } else if (comparison == 0) {
         changes.isAmbiguous |=
-            isDelete != changes.endsWithDelete || (!isDelete && !hasSameValues(row, changes.last));
+            isDelete != changes.endsWithDelete
+                || (!isDelete && groups == null && !hasSameValues(row, changes.last, allOrdinals));
       }
+    }
+    if (!isDelete && groups != null) {
+      changes.upserts.add(row.copy());
     }
     if (isDelete
         && (changes.lastDelete == null || changeOrder.compare(row, changes.lastDelete) > 0)) {
@@ -137,28 +163,46 @@ public final class ChangeReducer {
           return objects;
         };
     ChangeBatchBuilder builder = ChangeBatch.builder(layout.definition());
+    if (layout.allowsIgnoredChanges()) {
+      builder.allowIgnoredChanges();
+    }
     for (KeyChanges changes : Iterables.consumingIterable(changesByKey.values())) {
-      if (changes.isAmbiguous) {
+      List<InternalRow> upserts = listLastUpserts(changes);
+      if (changes.isAmbiguous || (groups != null && groups.isAmbiguous(upserts))) {
         throw createAmbiguityError(convertRow.apply(changes.last));
       }
       if (changes.lastDelete != null) {
         builder.addDelete(convertRow.apply(changes.lastDelete));
       }
-      if (!changes.endsWithDelete) {
-        builder.addUpsert(convertRow.apply(changes.last), namedColumns);
-      }
+      upserts.forEach(row -> builder.addUpsert(convertRow.apply(row), namedColumns));
     }
     return builder.build();
   }
 
-  private boolean hasSameValues(InternalRow first, InternalRow second) {
+  /** Returns, in order, the upserts that can affect the key's row. */
+  private List<InternalRow> listLastUpserts(KeyChanges changes) {
+    if (changes.endsWithDelete) {
+      return List.of();
+    }
+    InternalRow delete = changes.lastDelete;
+    return groups == null
+        ? List.of(changes.last)
+        : groups.sortUpserts(
+            changes.upserts.stream()
+                .filter(row -> delete == null || changeOrder.compare(row, delete) > 0)
+                .toList());
+  }
+
+  private boolean hasSameValues(InternalRow first, InternalRow second, List<Integer> ordinals) {
     if (first.equals(second)) {
       return true;
     }
     RowBatch values = new RowBatch(layout.columns());
     InternalRows.appendRow(values, first);
     InternalRows.appendRow(values, second);
-    return Arrays.deepEquals(values.getRow(0), values.getRow(1));
+    return ordinals.stream()
+        .map(values::getColumn)
+        .allMatch(column -> Objects.deepEquals(column.getObject(0), column.getObject(1)));
   }
 
   private IllegalArgumentException createAmbiguityError(@Nullable Object[] row) {

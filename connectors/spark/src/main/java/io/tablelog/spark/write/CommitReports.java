@@ -48,6 +48,8 @@ public final class CommitReports {
         "duplicate",
         Boolean.toString(committed.duplicate()),
         "undone",
-        Boolean.toString(committed.undone()));
+        Boolean.toString(committed.undone()),
+        "ignoredRowCount",
+        Long.toString(committed.ignoredRowCount()));
   }
 }

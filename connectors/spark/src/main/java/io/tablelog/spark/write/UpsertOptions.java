@@ -3,6 +3,7 @@ package io.tablelog.spark.write;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.PrimaryKey;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.spark.convert.SparkSchemas;
@@ -35,10 +36,12 @@ public final class UpsertOptions {
   private static final OptionSpec<String> OPERATION_COLUMN = OptionSpec.ofText("operation-column");
   private static final OptionSpec<String> ORDER_COLUMN = OptionSpec.ofText("order-column");
   private static final OptionSpec<Long> SHARD_SIZE = OptionSpec.ofByteCount("shard-size-bytes");
+  private static final OptionSpec<Boolean> ALLOW_IGNORED_CHANGES =
+      OptionSpec.ofBoolean("allow-ignored-changes");
   private static final long DEFAULT_SHARD_BYTE_COUNT = 32 << 20;
 
   static final List<OptionSpec<?>> OPTIONS =
-      List.of(UPSERT, OPERATION_COLUMN, ORDER_COLUMN, SHARD_SIZE);
+      List.of(UPSERT, OPERATION_COLUMN, ORDER_COLUMN, SHARD_SIZE, ALLOW_IGNORED_CHANGES);
 
   private final OptionValues values;
 
@@ -70,7 +73,8 @@ public final class UpsertOptions {
             "it requires upsert=true",
             OPERATION_COLUMN.name(),
             ORDER_COLUMN.name(),
-            SHARD_SIZE.name());
+            SHARD_SIZE.name(),
+            ALLOW_IGNORED_CHANGES.name());
   }
 
   long getShardByteCount() {
@@ -110,9 +114,11 @@ public final class UpsertOptions {
                 field ->
                     Arrays.stream(input.fields()).anyMatch(column -> hasName(column, field.name())))
             .toList();
+    PrimaryKey key = definition.findPrimaryKey().get();
     Stream.concat(
             definition.getKeyFields().stream(),
-            definition.findPrimaryKey().get().findSequenceField(definition.getSchema()).stream())
+            key.findSequenceField(definition.getSchema()).stream()
+                .filter(unused -> key.sequenceGroups().isEmpty()))
         .forEach(
             field ->
                 checkArgument(
@@ -128,7 +134,11 @@ public final class UpsertOptions {
         orderColumn.name(),
         orderColumn.dataType().sql());
     return new ChangeLayout(
-        definition, columns, values.findValue(OPERATION_COLUMN).orElse(""), orderColumn);
+        definition,
+        columns,
+        values.findValue(OPERATION_COLUMN).orElse(""),
+        orderColumn,
+        values.findValue(ALLOW_IGNORED_CHANGES).orElse(false));
   }
 
   /** Returns one expression over a row of {@code input} for each field of {@code layout}. */

@@ -55,10 +55,16 @@ public final class ChangeBatchReader {
   private long rowNumber;
 
   private ChangeBatchReader(
-      Database database, TableDefinition definition, @Nullable String operationColumn) {
+      Database database,
+      TableDefinition definition,
+      @Nullable String operationColumn,
+      boolean allowsIgnoredChanges) {
     this.database = database;
     this.definition = definition;
     this.builder = ChangeBatch.builder(definition);
+    if (allowsIgnoredChanges) {
+      builder.allowIgnoredChanges();
+    }
     WriteLimits.checkFieldCount(definition.getSchema());
     List<Field> fields = new ArrayList<>();
     for (Field field : definition.getSchema().getFields()) {
@@ -83,6 +89,7 @@ public final class ChangeBatchReader {
       Table table,
       RowSource source,
       @Nullable String operationColumn,
+      boolean allowsIgnoredChanges,
       @Nullable WriterOptions ownWriterOptions) {
     return SourceInputs.trackCommits(
         source,
@@ -90,7 +97,8 @@ public final class ChangeBatchReader {
             table,
             database.getFileStores().getEnvironment(),
             definition ->
-                new ChangeBatchReader(database, definition, operationColumn).readChanges(source),
+                new ChangeBatchReader(database, definition, operationColumn, allowsIgnoredChanges)
+                    .readChanges(source),
             ownWriterOptions));
   }
 

@@ -12,6 +12,7 @@ import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.jobs.FileGroups;
+import io.tablelog.jobs.markers.MarkerExpiry;
 import io.tablelog.parquet.copy.FileCopy;
 import io.tablelog.parquet.copy.RowPermutation;
 import io.tablelog.parquet.deletion.DeletedPositions;
@@ -45,6 +46,7 @@ final class CompactionCommit {
   private final ObjectStore store;
   private final TableReader reader;
   private final Instant readTime;
+  private final MarkerExpiry markerExpiry;
   private final IdentityHashMap<FileCopy, OutputMasks> masksByCopy = new IdentityHashMap<>();
   private final Map<String, List<DeletedPositions>> knownVectorsByPath = new HashMap<>();
 
@@ -77,6 +79,7 @@ final class CompactionCommit {
     this.store = store;
     this.reader = new TableReader(transaction.getDefinition(), store, fileStores);
     this.readTime = readTime;
+    this.markerExpiry = new MarkerExpiry(transaction, store, reader, readTime);
   }
 
   Result commitCopies(List<FileCopy> copies) {
@@ -84,8 +87,12 @@ final class CompactionCommit {
         copies.stream().map(copy -> new Group(copy, copy.inputs(), copy.outputs())).toList();
     CommitTurn turn = new CommitTurn(transaction);
     while (!groups.isEmpty()) {
-      List<DataFile> inputs = groups.stream().flatMap(group -> group.inputs().stream()).toList();
-      List<DataFile> outputs = groups.stream().flatMap(group -> group.outputs().stream()).toList();
+      MarkerExpiry.Edits edits =
+          markerExpiry.addBound(
+              groups.stream().flatMap(group -> group.inputs().stream()).toList(),
+              groups.stream().flatMap(group -> group.outputs().stream()).toList());
+      List<DataFile> inputs = edits.removed();
+      List<DataFile> outputs = edits.added();
       transaction.removeFiles(inputs);
       transaction.addFiles(outputs);
       try {

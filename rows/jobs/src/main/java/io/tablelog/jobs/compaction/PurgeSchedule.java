@@ -56,7 +56,11 @@ record PurgeSchedule(
     markerTimes.prefetchTimes(
         partitions.stream()
             .flatMap(List::stream)
-            .filter(file -> MarkerFiles.isMarkerFile(file) && !isRecordedAsYoung(file, now))
+            .filter(
+                file ->
+                    MarkerFiles.isMarkerFile(file)
+                        && !MarkerFiles.holdsBound(file)
+                        && !isRecordedAsYoung(file, now))
             .toList());
     if (droppedColumns != null) {
       droppedColumns.examinePartitions(partitions);
@@ -73,6 +77,7 @@ record PurgeSchedule(
     }
     for (DataFile file : files) {
       file.findDeletionVector()
+          .filter(unused -> !MarkerFiles.holdsBound(file))
           .map(
               vector ->
                   MarkerFiles.isMarkerFile(file)

@@ -46,12 +46,13 @@ final class RevertRules {
         "Version %s is a step of a migration, and cannot be reverted",
         entry.version());
     // A delete of an absent key has no row in the feed, but its marker supersedes later upserts.
-    // A restore removes markers, which a revert cannot bring back.
-    // The markers apply again if a dropped key is declared again.
+    // A statement's markers are those of its removed rows, and do not count once these are back.
+    // A revert cannot bring back removed markers, which apply again if a key is declared again.
+    boolean isStatement = entry.kind() == HistoryEntry.Kind.WRITE && entry.members().isEmpty();
     if (Iterables.any(
         Iterables.concat(
-            commit.addedFiles(),
-            entry.kind() == HistoryEntry.Kind.RESTORE ? commit.removedFiles() : List.of()),
+            isStatement ? List.of() : commit.addedFiles(),
+            entry.kind() == HistoryEntry.Kind.COMPACTION ? List.of() : commit.removedFiles()),
         MarkerFiles::isMarkerFile)) {
       throw createKeyError(entry.version());
     }

@@ -2,6 +2,7 @@ package io.tablelog.sequencer.rules;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Ascii;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.PrimaryKey;
 import io.tablelog.core.schema.SequenceGroup;
@@ -60,7 +61,8 @@ public final class ChangeRules {
   /**
    * Prepares the rules for all upserts that name {@code namedColumns}.
    *
-   * @throws IllegalArgumentException if they name a column of a group without its sequence column
+   * @throws IllegalArgumentException if they name a column without the sequence column that orders
+   *     it
    */
   public UpsertShape describeUpsert(BitSet namedColumns) {
     List<Group> namedGroups = new ArrayList<>();
@@ -79,11 +81,62 @@ public final class ChangeRules {
     }
     BitSet ungroupedValues = (BitSet) ungroupedColumns.clone();
     ungroupedValues.and(namedColumns);
+    if (hasSequenceColumn && !namedColumns.get(keyColumnCount)) {
+      checkArgument(
+          ungroupedValues.isEmpty() && !namedGroups.isEmpty(),
+          "Every change needs a value for the key or sequence column '%s'%s",
+          columns.get(keyColumnCount).name(),
+          groups.isEmpty() ? "" : ", unless it sets only sequence groups");
+    }
     return new UpsertShape(
         namedColumns,
         List.copyOf(namedGroups),
         ungroupedValues.cardinality() > (hasSequenceColumn ? 1 : 0),
         missingColumn < columns.size() ? columns.get(missingColumn) : null);
+  }
+
+  /**
+   * Refuses upserts that set only some of the columns which one sequence column orders. They raise
+   * its value for all of those columns, so a job that owns the others could lose its values.
+   */
+  public void checkComplete(UpsertShape shape) {
+    if (hasSequenceColumn && shape.columns.get(keyColumnCount)) {
+      checkComplete(shape, ungroupedColumns, keyColumnCount);
+    }
+    shape.groups.forEach(group -> checkComplete(shape, group.columns(), group.sequenceColumn()));
+  }
+
+  private void checkComplete(UpsertShape shape, BitSet orderedColumns, int sequenceColumn) {
+    List<String> omitted =
+        orderedColumns.stream()
+            .filter(column -> !shape.columns.get(column))
+            .mapToObj(column -> columns.get(column).name())
+            .toList();
+    if (omitted.isEmpty()) {
+      return;
+    }
+    throw new PartialUpsertException(
+        """
+        An upsert sets the sequence column '%s' but omits %s, which that column also orders, so a \
+        job that sets those could lose its values. Set them too, or give each job's columns a \
+        sequence group. If late changes may be ignored, as when one job writes all columns, declare \
+        that with the writer's option allow-ignored-changes (allowIgnoredChanges in Java)"""
+            .formatted(
+                columns.get(sequenceColumn).name(),
+                Ascii.truncate(omitted.toString(), 200, "...")));
+  }
+
+  /**
+   * Refuses an upsert that has a value in a group whose sequence column is null.
+   *
+   * @param isNull tests the index of a column
+   */
+  public void checkGroupValues(UpsertShape shape, IntPredicate isNull) {
+    for (Group group : shape.groups) {
+      if (isNull.test(group.sequenceColumn())) {
+        checkOmitted(group, isNull);
+      }
+    }
   }
 
   int getGroupCount() {

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A change is late if its sequence value is below that of the key's row. A marker counts only
  *       while the key has no row.
  *   <li>A delete leaves a marker with its own sequence value, in place of the key's earlier ones.
- *   <li>In an existing row, each sequence group is late or not by its own sequence column.
+ *   <li>In an existing row, each sequence group is late or not by its own sequence column. An
+ *       upsert of only groups may lack the table's sequence value. It then never passes a marker.
  *   <li>A key with neither a row nor a marker cannot be inserted below the <em>insert bound</em>,
  *       because its marker may have expired.
  * </ul>
@@ -180,7 +181,7 @@ public final class KeyStates {
         rowCounts[keyNumber] == 0
             || sequence > rowSequences[keyNumber]
             || (!isRowLate && shape.setsUngroupedValues);
-    if (isRowLate) {
+    if (isRowLate && columns.intersects(rules.getUngroupedColumns())) {
       columns = subtractColumns(columns, rules.getUngroupedColumns());
     }
     for (ChangeRules.Group group : shape.groups) {
@@ -205,7 +206,9 @@ public final class KeyStates {
           "Cannot insert the row with the key %s: required column '%s' is missing"
               .formatted(formatKey(changes, rowIndex), shape.missingColumn.name()));
     }
-    if (sequence < insertBound && markerSequences[keyNumber] == NO_SEQUENCE) {
+    if (sequence < insertBound
+        && sequence != NO_SEQUENCE
+        && markerSequences[keyNumber] == NO_SEQUENCE) {
       Field column = changes.getFields().get(rules.getKeyColumnCount());
       throw new IllegalArgumentException(
           """

@@ -14,12 +14,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The rows and delete markers of one version of a table with a primary key. Immutable.
  *
- * @param markerSequences by id, the highest sequence value of a delete, which later upserts and
- *     statements keep
+ * @param markerSequences by id, the sequence value of the last delete, which counts while the id
+ *     has no row
  */
 record KeyedState(boolean hasSequenceColumn, List<KeyedRow> rows, Map<Long, Long> markerSequences) {
   Digest computeDigest() {
@@ -44,7 +45,11 @@ record KeyedState(boolean hasSequenceColumn, List<KeyedRow> rows, Map<Long, Long
               .filter(row -> row.id() >= range.minId() && row.id() <= range.maxId())
               .toList();
       next.rows.removeAll(matches);
-      if (!range.isDelete()) {
+      if (range.isDelete()) {
+        next.markerSequences.putAll(
+            matches.stream()
+                .collect(Collectors.toMap(KeyedRow::id, KeyedRow::sequence, Math::max)));
+      } else {
         for (KeyedRow row : matches) {
           next.rows.add(
               new KeyedRow(row.partition(), row.id(), row.value() + 1, row.note(), row.sequence()));
@@ -73,8 +78,9 @@ record KeyedState(boolean hasSequenceColumn, List<KeyedRow> rows, Map<Long, Long
     KeyedRow row = change.row();
     List<KeyedRow> stored = selectRows(row.id());
     if (hasSequenceColumn
-        && (row.sequence() < markerSequences.getOrDefault(row.id(), Long.MIN_VALUE)
-            || stored.stream().anyMatch(other -> row.sequence() < other.sequence()))) {
+        && (stored.isEmpty()
+            ? row.sequence() < markerSequences.getOrDefault(row.id(), Long.MIN_VALUE)
+            : stored.stream().anyMatch(other -> row.sequence() < other.sequence()))) {
       return;
     }
     rows.removeAll(stored);

@@ -46,7 +46,7 @@ public final class KeyedWorkload {
   }
 
   static Committed commitUpsert(Table table, Upsert upsert) {
-    ChangeBatchBuilder builder = ChangeBatch.builder(table.getDefinition());
+    ChangeBatchBuilder builder = ChangeBatch.builder(table.getDefinition()).allowIgnoredChanges();
     for (int index = 0; index < upsert.changes().size(); index++) {
       KeyChange change = upsert.changes().get(index);
       KeyedRow row = change.row();

@@ -45,7 +45,12 @@ public final class ChangeWriter implements BatchWriter {
    * @param defersDeletes whether a {@code DELETE} is an update if its key returns. Flink SQL
    *     encodes some updates so, and they must keep the columns that the statement does not name.
    */
-  public record Mode(boolean defersDeletes, KeyOrigins.Check orderCheck) {}
+  public record Mode(
+      boolean defersDeletes, KeyOrigins.Check orderCheck, boolean allowsIgnoredChanges) {
+    public Mode(boolean defersDeletes, KeyOrigins.Check orderCheck) {
+      this(defersDeletes, orderCheck, false);
+    }
+  }
 
   /**
    * A change that deletes its key unless an update follows.
@@ -56,6 +61,7 @@ public final class ChangeWriter implements BatchWriter {
 
   private final TableDefinition definition;
   private final boolean defersDeletes;
+  private final boolean allowsIgnoredChanges;
   private final @Nullable KeyOrigins keyOrigins;
 
   /** The index of the sequence column, or -1. */
@@ -107,7 +113,13 @@ public final class ChangeWriter implements BatchWriter {
     this.allocatePath = allocatePath;
     this.rowListener = rowListener;
     this.input = ChangeRouter.createBatch(definition);
-    this.builder = ChangeBatch.builder(definition);
+    this.allowsIgnoredChanges = mode.allowsIgnoredChanges();
+    this.builder = createBuilder();
+  }
+
+  private ChangeBatchBuilder createBuilder() {
+    ChangeBatchBuilder changes = ChangeBatch.builder(definition);
+    return allowsIgnoredChanges ? changes.allowIgnoredChanges() : changes;
   }
 
   @Override
@@ -233,7 +245,7 @@ public final class ChangeWriter implements BatchWriter {
 
   private void uploadChunk() {
     ChangeBatch changes = builder.build();
-    builder = ChangeBatch.builder(definition);
+    builder = createBuilder();
     if (changes.getChangeCount() > 0) {
       byte[] bytes = changes.toBytes();
       String path = allocatePath.get();
