@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # Applies each seeded bug to a copy of the sources, and fails unless the simulation detects it.
 # Usage: run-mutations.sh [NAME...], where testing/verification/mutations/NAME.patch exists.
-# A patch named overload-* runs against the overload simulation, and one named group-* against the
-# simulation with sequencers. One with a line "Scenario: Class#method" runs against that scripted
+# A patch named overload-* runs against the overload simulation, one named liveness-* against the
+# liveness simulation, and one named group-* against the simulation with sequencers.
+# One with a line "Scenario: Class#method" runs against that scripted
 # scenario, because few random seeds reach it.
 set -euo pipefail
 source "$(dirname "$0")/build-class-path.sh"
@@ -19,6 +20,7 @@ find_failing_seed() {
   # shellcheck disable=SC2086 # JAVA_OPTIONS holds several words.
   { java -XX:+UseParallelGC -Xmx2g -XX:ActiveProcessorCount=$processors_per_job ${JAVA_OPTIONS:-} \
     -Dsimulation.stopAtFailure=true -Dsimulation.overload="$is_overload" -Dsimulation.groups="$has_groups" \
+    -Dsimulation.liveness="$checks_liveness" \
     -cp "$1:$class_path" "${SEED_RUNNER:-io.tablelog.verification.SimulationRunner}" "$2" "$3" || true; } \
     > "$copy/output" 2> /dev/null
   grep -m 1 '^seed ' "$copy/output"
@@ -37,8 +39,9 @@ find_violation() {
 # Takes the name of a seeded bug, and creates NAME.detected if only the patched code fails.
 check_mutation() {
   local name=$1 patch_file="$PWD/$module/mutations/$1.patch" copy="$work_directory/$1"
-  local is_overload has_groups scenario violation seed
+  local is_overload checks_liveness has_groups scenario violation seed
   [[ $name == overload-* ]] && is_overload=true || is_overload=false
+  [[ $name == liveness-* ]] && checks_liveness=true || checks_liveness=false
   [[ $name == group-* ]] && has_groups=true || has_groups=false
   scenario=$(sed -n 's/^Scenario: //p' "$patch_file")
   mkdir -p "$copy/classes"

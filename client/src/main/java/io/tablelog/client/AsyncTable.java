@@ -390,7 +390,7 @@ public final class AsyncTable {
         .thenCompose(
             transaction ->
                 Failures.callTranslated(
-                        () -> new RestoreJob(session, transaction, target).commitRestore(batch))
+                        () -> new RestoreJob(session, transaction, target, batch).commitRestore())
                     .whenComplete(
                         (committed, failure) -> {
                           var unused = transaction.close();

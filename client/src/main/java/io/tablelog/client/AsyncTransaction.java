@@ -8,23 +8,21 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.primitives.Longs;
 import io.tablelog.client.internal.Internal;
 import io.tablelog.client.internal.commit.DefinitionChecks;
-import io.tablelog.client.internal.commit.HoldState;
 import io.tablelog.client.internal.commit.KeyPromotion;
 import io.tablelog.client.internal.commit.PendingCommit;
-import io.tablelog.client.internal.commit.TurnState;
 import io.tablelog.client.internal.session.BatchHistory;
 import io.tablelog.client.internal.session.ChangeReader;
 import io.tablelog.client.internal.session.DefinitionCondition;
 import io.tablelog.client.internal.session.StatisticsLoader;
 import io.tablelog.client.internal.session.TableSession;
 import io.tablelog.client.internal.support.Failures;
+import io.tablelog.core.driver.PredicateLock;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.DisjunctionIndex;
 import io.tablelog.core.expression.PartitionPredicates;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.expression.PredicateWidening;
-import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.file.FileList;
@@ -40,7 +38,7 @@ import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.ChangesResponse;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
-import io.tablelog.core.message.HoldResponse;
+import io.tablelog.core.message.LockResponse;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.Schema;
@@ -49,6 +47,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.core.service.RequestContext;
+import io.tablelog.core.service.TableService;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -72,8 +71,12 @@ public final class AsyncTransaction {
 
   private final TableSession session;
   private final HeldLease lease;
-  private final HoldState hold;
-  private final TurnState turn;
+  private final PredicateLock lock;
+
+  /** How long a conflict may make {@link #lock} exclusive, after {@link #requestHold}. */
+  private volatile Duration maxHold = Duration.ZERO;
+
+  private volatile @Nullable BoundPredicate lockPredicate;
 
   /** Its lock also guards the fields below, so no read is recorded while a request is built. */
   private final PendingCommit commit;
@@ -109,8 +112,7 @@ public final class AsyncTransaction {
     this.lease = lease;
     this.commit = new PendingCommit(session, lease, "write");
     this.snapshot = snapshot;
-    this.hold = new HoldState(session.getScheduler());
-    this.turn = new TurnState(lease, session.getScheduler());
+    this.lock = new PredicateLock(session.getLeaseTarget(), lease.getId());
     if (snapshot.getFormatVersion() >= 2) {
       commit.allowAmendments();
     }
@@ -299,64 +301,13 @@ public final class AsyncTransaction {
   }
 
   public CompletableFuture<Void> reserveRewrites(Predicate predicate, Duration duration) {
-    return reserveRewrites(predicate, duration, /* delaysGroups= */ true);
-  }
-
-  /**
-   * Like the other form, but lets groups of upserts pass unless {@code delaysGroups}. Internal to
-   * Tablelog's modules.
-   */
-  public CompletableFuture<Void> reserveRewrites(
-      Predicate predicate, Duration duration, boolean delaysGroups) {
-    return getSnapshot().getFormatVersion() < 2
-        ? completedFuture(null)
-        : Failures.callTranslated(
-            () -> turn.setReservation(createRewriteReservation(predicate, duration, delaysGroups)));
-  }
-
-  /**
-   * Like {@link #reserveRewrites}, but the reservation is renewed in the background, and ends
-   * {@code timeout} after this process stops. It keeps the priority of a turn that has not ended.
-   * Internal to Tablelog's modules.
-   */
-  public CompletableFuture<Void> takeTurn(
-      Predicate predicate, Duration duration, Duration timeout, TurnOptions options) {
     return getSnapshot().getFormatVersion() < 2
         ? completedFuture(null)
         : Failures.callTranslated(
             () ->
-                turn.takeTurn(
-                    createRewriteReservation(predicate, timeout, options.delaysGroups()).toBuilder()
-                        .setIsPreemptible(options.isPreemptible())
-                        .setIsOverdue(options.isOverdue())
-                        .build(),
-                    duration));
-  }
-
-  /** Makes any current turn end {@code duration} from now. Internal to Tablelog's modules. */
-  public void extendTurn(Duration duration) {
-    turn.extendTurn(duration);
-  }
-
-  /** Returns zero if the transaction has no turn. Internal to Tablelog's modules. */
-  public Duration getRemainingTurnTime() {
-    return turn.getRemainingTime();
-  }
-
-  /**
-   * Returns how many reservations of others, holds excluded, covered the last commit that was
-   * refused for a conflict. Internal to Tablelog's modules.
-   */
-  public int getEarlierReservationCount() {
-    return hold.getEarlierReservationCount();
-  }
-
-  /**
-   * Returns the least time until the table's budget allows the hold that the last refusal denied,
-   * or zero if the budget did not deny one. Internal to Tablelog's modules.
-   */
-  public Duration getHoldBudgetWait() {
-    return hold.getBudgetWait();
+                lease.renewLease(
+                    RenewLease.newBuilder()
+                        .setRewriteReservation(createReservation(predicate, duration))));
   }
 
   public CompletableFuture<Void> stageFiles() {
@@ -364,42 +315,52 @@ public final class AsyncTransaction {
   }
 
   public void requestHold(Duration maxDuration) {
-    hold.setMaxDuration(maxDuration);
+    checkArgument(
+        !maxDuration.isNegative() && maxDuration.compareTo(TableService.MAX_RESERVATION) <= 0,
+        "maxDuration=%s must be from 0 to %s",
+        maxDuration,
+        TableService.MAX_RESERVATION);
+    maxHold = maxDuration;
+  }
+
+  @Internal
+  public PredicateLock getLock() {
+    return lock;
   }
 
   /**
-   * Makes holds last for {@code duration}, within their maximum, instead of starting short. For a
-   * transaction whose rounds have stopped shrinking. Internal to Tablelog's modules.
+   * Makes the lock cover {@code predicate} instead of the reads, of which a compaction has none.
    */
-  public void setMinHold(Duration duration) {
-    hold.setMinDuration(duration);
+  @Internal
+  public void setLockPredicate(Predicate predicate) {
+    lockPredicate = getSnapshot().bindPredicate(predicate);
   }
 
-  /**
-   * Makes holds cover {@code predicate} instead of the reads, of which a compaction has none.
-   * Internal to Tablelog's modules.
-   */
-  public void setHoldPredicate(Predicate predicate) {
-    hold.setPredicate(PredicateWidening.encodeCover(getSnapshot().bindPredicate(predicate)));
+  /** Makes the lock's next request cover the reads so far. */
+  @Internal
+  public void updateLockPredicate() {
+    BoundPredicate covered = lockPredicate;
+    synchronized (commit) {
+      covered = covered != null ? covered : BoundPredicate.coverPredicates(reads);
+    }
+    lock.setPredicate(covered);
   }
 
   public void setPreviewListener(Consumer<List<DataFile>> listener) {
     commit.setPreviewListener(listener);
-    hold.acceptPreviews();
+    lock.setPreviewListener(listener);
   }
 
   public boolean isHolding() {
-    return hold.isHolding();
+    return lock.isInLastRound();
   }
 
   public int getLostHoldCount() {
-    return hold.getLostCount();
+    return lock.getLostCount();
   }
 
   public CompletableFuture<Void> releaseHold() {
-    boolean wasHolding = hold.isHolding();
-    hold.recordRelease();
-    return wasHolding ? reserveRows(Predicates.alwaysTrue(), Duration.ZERO) : completedFuture(null);
+    return isHolding() ? lock.endExclusivePhase() : completedFuture(null);
   }
 
   public CompletableFuture<Void> checkConflicts() {
@@ -431,7 +392,7 @@ public final class AsyncTransaction {
 
   public CompletableFuture<List<Change>> advanceReadVersion() {
     return Failures.callTranslated(
-        () -> hold.takeGrant().map(this::advanceUnderHold).orElseGet(this::advanceToHead));
+        () -> lock.takeGrant().map(this::advanceUnderHold).orElseGet(this::advanceToHead));
   }
 
   /**
@@ -458,21 +419,26 @@ public final class AsyncTransaction {
     return completeRemovals()
         .thenCompose(unused -> commit.sendRequest(batch, this::createRequest, this::createCheck))
         .exceptionallyCompose(failure -> resolveUnsentCommit(batch, failure))
-        .whenComplete(
-            (committed, failure) -> {
-              if (failure != null
-                  && Futures.unwrapFailure(failure) instanceof CommitConflictException conflict) {
-                hold.recordRefusal(conflict.getHold());
-              } else if (failure == null
-                  || !(Futures.unwrapFailure(failure) instanceof GroupRefusedException)) {
-                hold.recordRelease();
-                // After an unknown outcome, the caller sends the request again or closes.
-                if (failure == null
-                    || !(Futures.unwrapFailure(failure) instanceof CommitOutcomeUnknownException)) {
-                  turn.stopRenewals();
-                }
-              }
+        .exceptionallyCompose(this::holdAfterConflict)
+        .thenApply(
+            committed -> {
+              lock.recordCommit(/* isLeaseOpen= */ false);
+              return committed;
             });
+  }
+
+  /** Passes a commit's failure on, after any lock that {@link #requestHold} has asked for. */
+  private CompletableFuture<Committed> holdAfterConflict(Throwable failure) {
+    CompletableFuture<Void> held = completedFuture(null);
+    if (Futures.unwrapFailure(failure) instanceof CommitConflictException) {
+      lock.recordConflict();
+      Duration maxDuration = maxHold;
+      if (!maxDuration.isZero()) {
+        updateLockPredicate();
+        held = lock.tryAcquireExclusive(maxDuration, getSnapshot().getVersion());
+      }
+    }
+    return held.thenCompose(unused -> CompletableFuture.failedFuture(failure));
   }
 
   public CompletableFuture<Committed> commitWithoutBatchId() {
@@ -503,7 +469,7 @@ public final class AsyncTransaction {
 
   /** Releases the lease. The future never fails. */
   public CompletableFuture<Void> close() {
-    turn.stopRenewals();
+    lock.forgetLock();
     return commit.close();
   }
 
@@ -666,7 +632,9 @@ public final class AsyncTransaction {
               .setDependsOnFileLayout(dependsOnFileLayout);
       reads.forEach(
           predicate -> request.addReadPredicates(PredicateCodec.encodePredicate(predicate)));
-      hold.addHoldRequest(request);
+      if (lock.isEnqueued() || !maxHold.isZero()) {
+        request.setLockLeaseId(lease.getId());
+      }
       if (alteration != null) {
         request.setAlteration(alteration);
       }
@@ -688,14 +656,6 @@ public final class AsyncTransaction {
     }
   }
 
-  private Reservation createRewriteReservation(
-      Predicate predicate, Duration duration, boolean delaysGroups) {
-    return createReservation(predicate, duration).toBuilder()
-        .setExemptsGroups(
-            !delaysGroups && FormatFeature.BATCH_GROUPS.isEnabledIn(getSnapshot().getFormat()))
-        .build();
-  }
-
   private Reservation createReservation(Predicate predicate, Duration duration) {
     checkArgument(!duration.isNegative(), "duration=%s must not be negative", duration);
     return Reservation.newBuilder()
@@ -704,7 +664,7 @@ public final class AsyncTransaction {
         .build();
   }
 
-  private CompletableFuture<List<Change>> advanceUnderHold(HoldResponse grant) {
+  private CompletableFuture<List<Change>> advanceUnderHold(LockResponse grant) {
     Snapshot granted = session.acceptHead(grant.getHead());
     CompletableFuture<Snapshot> target =
         granted.getVersion() >= session.getHighestVersion()

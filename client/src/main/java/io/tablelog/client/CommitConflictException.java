@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableList;
 import io.tablelog.client.internal.Internal;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
-import io.tablelog.core.message.HoldResponse;
 import io.tablelog.core.message.Refusal;
 import java.util.List;
 
@@ -18,7 +17,6 @@ public final class CommitConflictException extends CommitRefusedException {
 
   private final long conflictingVersion;
   private final ImmutableList<DataFile> conflictingFiles;
-  private final HoldResponse hold;
   private final boolean hasUnreadPredecessor;
 
   @Internal
@@ -26,7 +24,6 @@ public final class CommitConflictException extends CommitRefusedException {
     super(refusal.getMessage());
     this.conflictingVersion = refusal.getVersion();
     this.conflictingFiles = ImmutableList.copyOf(FileList.fromBytes(refusal.getFiles()));
-    this.hold = refusal.getHold();
     this.hasUnreadPredecessor = refusal.getReason() == Refusal.Reason.PREDECESSOR_UNREAD;
   }
 
@@ -36,7 +33,6 @@ public final class CommitConflictException extends CommitRefusedException {
     super(message);
     this.conflictingVersion = conflictingVersion;
     this.conflictingFiles = ImmutableList.copyOf(conflictingFiles);
-    this.hold = HoldResponse.getDefaultInstance();
     this.hasUnreadPredecessor = false;
   }
 
@@ -52,10 +48,6 @@ public final class CommitConflictException extends CommitRefusedException {
 
   boolean hasUnreadPredecessor() {
     return hasUnreadPredecessor;
-  }
-
-  HoldResponse getHold() {
-    return hold;
   }
 
   @Internal

@@ -168,13 +168,11 @@ public final class Transaction implements TableWrite {
   }
 
   /**
-   * Makes each commit that is refused for a conflict ask for a <em>hold</em>, which delays the
-   * commits that touch this transaction's reads until it commits. The table grants one if few
-   * changes remain to be examined and its budget allows.
+   * Makes each commit that is refused for a conflict wait for a <em>hold</em>: the exclusive phase
+   * of a lock, which delays the commits that touch this transaction's reads until it commits. The
+   * hold ends earlier if this process stops.
    *
-   * <p>A hold expires after 0.6 s. Once two are lost, each lasts twice as long as the one before.
-   *
-   * @param maxDuration limits each hold; zero asks for none
+   * @param maxDuration limits each hold, and the wait for it; zero asks for none
    */
   public void requestHold(Duration maxDuration) {
     transaction.requestHold(maxDuration);

@@ -127,6 +127,7 @@ public final class TableServer implements AutoCloseable {
             scheduler,
             EngineSettings.createDefault()
                 .withServerAddress(address)
+                .withLockListener(metrics)
                 .withCacheByteCount(settings.cacheByteCount()));
     closeSteps.push(this::awaitCheckpoints);
     readiness = watchReadiness(store, scheduler, closeSteps);

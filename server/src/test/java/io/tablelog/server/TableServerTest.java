@@ -227,7 +227,6 @@ class TableServerTest extends ServerFixture {
     try (Transaction transaction = table.beginTransaction()) {
       transaction.recordRead(Predicates.alwaysTrue());
       transaction.requestHold(Duration.ofMinutes(2));
-      transaction.getAsync().setMinHold(Duration.ofMinutes(2));
       writeFile(table, transaction);
       appendBatch(table, "writer", 1);
       assertThatThrownBy(transaction::commitWithoutBatchId)

@@ -90,10 +90,6 @@ final class AppendsBehindGroups {
       return;
     }
     CommitResponse response = decided.response();
-    if (response.getRefusal().getHold().getEarlierReservationCount() > 0) {
-      // That sequencer waits for its turn, so its group is not imminent.
-      return;
-    }
     boolean isConflict =
         response.hasRefusal() && response.getRefusal().getReason() == Refusal.Reason.CONFLICT;
     long nowNanos = scheduler.getNanoTime();

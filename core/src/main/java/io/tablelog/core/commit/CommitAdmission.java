@@ -3,16 +3,13 @@ package io.tablelog.core.commit;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.protobuf.ByteString;
 import io.tablelog.core.commit.BatchTracker.BatchName;
 import io.tablelog.core.commit.BatchTracker.StoredLookup;
 import io.tablelog.core.commit.Decision.Answer;
 import io.tablelog.core.commit.Decision.Postponed;
 import io.tablelog.core.expression.BoundPredicate;
-import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
-import io.tablelog.core.format.Entry;
 import io.tablelog.core.head.HeadProbe;
 import io.tablelog.core.head.LogFollower;
 import io.tablelog.core.log.LogReader;
@@ -59,7 +56,6 @@ final class CommitAdmission {
   private final Scheduler scheduler;
   private final Executor loop;
   private final Consumer<PendingCommit> enqueueCommit;
-  private final Supplier<List<Entry>> listUpcomingEntries;
 
   CommitAdmission(
       LogFollower follower,
@@ -71,8 +67,7 @@ final class CommitAdmission {
       InboxWriter inboxWriter,
       Scheduler scheduler,
       Executor loop,
-      Consumer<PendingCommit> enqueueCommit,
-      Supplier<List<Entry>> listUpcomingEntries) {
+      Consumer<PendingCommit> enqueueCommit) {
     this.follower = follower;
     this.probe = probe;
     this.log = log;
@@ -83,7 +78,6 @@ final class CommitAdmission {
     this.scheduler = scheduler;
     this.loop = loop;
     this.enqueueCommit = enqueueCommit;
-    this.listUpcomingEntries = listUpcomingEntries;
   }
 
   /** Starts to admit a valid request. Thread-safe. */
@@ -185,26 +179,8 @@ final class CommitAdmission {
       prepareCommit(pending, () -> loadFiles(pending), false);
     } else if (HistoryChecker.isNeeded(loaded) && !historyChecked && !hasRefusal) {
       prepareCommit(pending, () -> checkHistory(pending, loaded), true);
-    } else if (pending.request.hasHold() && hasRefusal && !pending.headConfirmed) {
-      prepareHold(pending, loaded);
     } else {
       enqueueCommit.accept(pending);
-    }
-  }
-
-  /** Moves I/O out of a hold: the holder's reads, and the confirmation that its refusal needs. */
-  private void prepareHold(PendingCommit pending, LoadedCommit loaded) {
-    TableState state = follower.getState();
-    var changes = new UnexaminedChanges(loaded.readSet(), pending.request.getReadVersion());
-    if (pending.request.getHold().getAcceptsPreview()
-        && changes.fitHold(state, listUpcomingEntries.get(), log)) {
-      ByteString files = FileList.of(changes.getAddedFiles()).toBytes();
-      deliverAnswer(
-          pending,
-          new Decision.Response(CommitResponse.newBuilder().setPreview(files).build()),
-          state);
-    } else {
-      enqueueOnConfirmedHead(pending);
     }
   }
 

@@ -10,6 +10,9 @@ import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.head.HeadProbe;
 import io.tablelog.core.head.LogFollower;
+import io.tablelog.core.lock.CommitDelays;
+import io.tablelog.core.lock.LockDescription;
+import io.tablelog.core.lock.LockQueue;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogWriter;
@@ -56,7 +59,8 @@ public final class CommitLoop {
 
   private final Deque<PendingCommit> queue = new ArrayDeque<>();
   private final BatchTracker batches = new BatchTracker();
-  private final Reservations reservations;
+  private final LockQueue locks;
+  private final LockCall.Context lockContext;
   private final DelayedCommits delayed;
   private final AppendsBehindGroups appends;
   private final Pacing pacing;
@@ -82,6 +86,7 @@ public final class CommitLoop {
       HistoryChecker history,
       Scheduler scheduler,
       String serverAddress,
+      LockQueue locks,
       BooleanSupplier isStoreThrottled,
       Runnable creationListener) {
     this.follower = follower;
@@ -91,8 +96,8 @@ public final class CommitLoop {
     this.scheduler = scheduler;
     this.creationListener = creationListener;
     this.loop = MoreExecutors.newSequentialExecutor(scheduler);
-    this.reservations = new Reservations(scheduler, /* logsAllHolds= */ serverAddress.isEmpty());
-    this.delayed = new DelayedCommits(scheduler, loop, reservations, this::enqueueCommit);
+    this.locks = locks;
+    this.delayed = new DelayedCommits(scheduler, loop, locks.getDelays(), this::enqueueCommit);
     this.appends = new AppendsBehindGroups(scheduler, loop, this::enqueueCommit);
     this.pacing = new Pacing(serverAddress, scheduler, isStoreThrottled);
     this.inboxReader =
@@ -109,8 +114,19 @@ public final class CommitLoop {
             inboxWriter,
             scheduler,
             loop,
-            this::enqueueCommit,
-            this::listUpcomingEntries);
+            this::enqueueCommit);
+    this.lockContext =
+        new LockCall.Context(
+            locks,
+            follower,
+            probe,
+            log,
+            pacing,
+            admission,
+            scheduler,
+            loop,
+            () -> entriesInFlight,
+            this::grantLocks);
   }
 
   /** Commits {@code request}. A storage failure or a cancellation leaves the outcome unknown. */
@@ -119,6 +135,11 @@ public final class CommitLoop {
     PendingCommit pending = new PendingCommit(request, context);
     startCommit(pending);
     return pending.response;
+  }
+
+  /** Describes the locks in this loop's memory. */
+  public CompletableFuture<List<LockDescription>> describeLocks() {
+    return CompletableFuture.supplyAsync(locks::describeLocks, loop);
   }
 
   /** Returns whether this loop is committing the requests of other processes. */
@@ -134,12 +155,26 @@ public final class CommitLoop {
   private void startCommit(PendingCommit pending) {
     RequestValidator.validateRequest(pending.request);
     var unused = writer.verifyStore();
+    if (pending.request.hasLock()) {
+      new LockCall(lockContext, pending).startCall();
+      return;
+    }
+    if (locks.getDelays().hasDelayedWriters()) {
+      loop.execute(() -> locks.getDelays().recordArrival(pending.request, pending.response));
+    }
     admission.startCommit(pending);
+  }
+
+  private void grantLocks() {
+    locks.grantLocks(follower.getState());
+    if (locks.takeEarlyEnd()) {
+      delayed.resumeCommits();
+    }
   }
 
   private void enqueueCommit(PendingCommit pending) {
     if (RequestClass.classifyCommit(pending.request) == RequestClass.RENEWAL
-        || pending.request.hasHold()
+        || pending.request.getLockLeaseId() != 0
         || AppendsBehindGroups.isReadingGroup(pending)) {
       queue.addFirst(pending);
     } else {
@@ -150,13 +185,6 @@ public final class CommitLoop {
       // Requests that are already on their way to the queue join this round.
       continueRound(pacing.awaitBurst(queue::size, loop), List.of(), unused -> startRound());
     }
-  }
-
-  /** Returns the entries that are being written, and those that wait for the next object. */
-  private List<Entry> listUpcomingEntries() {
-    List<Entry> entries = new ArrayList<>(entriesInFlight);
-    queue.forEach(pending -> entries.add(pending.request.getRecord().getEntry()));
-    return entries;
   }
 
   private void startRound() {
@@ -228,8 +256,9 @@ public final class CommitLoop {
     }
     try {
       Round round =
-          new Round(state, scheduler.getWallTime().toEpochMilli(), batches, reservations, log);
+          new Round(state, scheduler.getWallTime().toEpochMilli(), batches, locks.getDelays(), log);
       if (!fillRound(round, state, decided) || round.isEmpty()) {
+        grantLocks();
         loop.execute(this::startRound);
         return;
       }
@@ -243,6 +272,9 @@ public final class CommitLoop {
       LogWriter.Attempt attempt = writer.createLogFile(object);
       follower.prepareLogFile(attempt.proposed(), round.finishTransition());
       entriesInFlight = round.getEntries();
+      if (!entriesInFlight.isEmpty()) {
+        locks.startWrite();
+      }
       creation = attempt.winner().thenCompose(follower::skipIfRedacted);
     } catch (RuntimeException failure) {
       creation = CompletableFuture.failedFuture(failure);
@@ -290,13 +322,13 @@ public final class CommitLoop {
 
   /** Refusals are not logged, so the next round decides the requests again at the new head. */
   private void waitForReceipts(LogObject head, List<Decided> decided) {
-    discardRound(head.getSequence() + 1, decided);
+    discardRound(decided);
     Duration delay = pacing.getProbeDelay(head);
     continueRound(scheduler.completeAfter(delay), List.of(), unused -> startRound());
   }
 
-  private void discardRound(long sequence, List<Decided> decided) {
-    reservations.recordLoss(sequence);
+  private void discardRound(List<Decided> decided) {
+    locks.finishRound(/* isCreated= */ false);
     requeueCommits(decided.stream().map(Decided::pending).toList());
   }
 
@@ -319,6 +351,8 @@ public final class CommitLoop {
         queue.remove();
         pending.needsOnlyAnswer = false;
         if (appends.tryDelayAppend(pending)) {
+          // The group that it waits for may need the next lock.
+          locks.getDelays().recordDecision(pending.request);
           continue;
         }
         Decision decision;
@@ -326,7 +360,7 @@ public final class CommitLoop {
           decision = round.decideCommit(pending);
         } catch (RuntimeException failure) {
           // The round may hold some of the request's records.
-          discardRound(state.getSequence() + 1, decided);
+          discardRound(decided);
           failCommits(List.of(pending), failure);
           return false;
         }
@@ -338,7 +372,7 @@ public final class CommitLoop {
         } else if (decision instanceof Answer answer) {
           decided.add(new Decided(pending, answer));
         } else if (decision instanceof Decision.Delayed delay) {
-          delayCommit(pending, delay.reservedTime());
+          delayCommit(pending, delay.cause());
         } else if (decision == Postponed.NEEDS_NEXT_ROUND) {
           pending.recordPostponement();
           deferred.add(pending);
@@ -367,12 +401,12 @@ public final class CommitLoop {
     queue.addAll(sorted);
   }
 
-  private void delayCommit(PendingCommit pending, Duration reservedTime) {
-    reservations
-        .findUndecidedPredicate(requireNonNull(pending.loaded))
+  private void delayCommit(PendingCommit pending, CommitDelays.Delay delay) {
+    new CommitFootprint(pending.request, requireNonNull(pending.loaded))
+        .findUndecidedMatch(delay.predicate())
         .ifPresentOrElse(
             predicate -> admission.matchRemovals(pending, predicate),
-            () -> delayed.delayCommit(pending, reservedTime));
+            () -> delayed.delayCommit(pending, delay.remainingTime()));
   }
 
   private void finishRound(LogFile file, String attemptId, long startNanos, List<Decided> decided) {
@@ -381,6 +415,7 @@ public final class CommitLoop {
     follower.applyLogFile(file);
     entriesInFlight = List.of();
     if (file.body().getAttemptId().equals(attemptId)) {
+      locks.finishRound(/* isCreated= */ true);
       pacing.recordWin(file.getSequence());
       inboxReader.recordWin(file.body().getInboxOffer());
       probe.recordConfirmation(startNanos);
@@ -394,8 +429,9 @@ public final class CommitLoop {
           });
     } else {
       pacing.recordLoss(file, requestCount);
-      discardRound(file.getSequence(), decided);
+      discardRound(decided);
     }
+    grantLocks();
     startRound();
   }
 
@@ -412,6 +448,8 @@ public final class CommitLoop {
     decided.forEach(one -> queue.add(one.pending()));
     List<PendingCommit> failed = List.copyOf(queue);
     queue.clear();
+    entriesInFlight = List.of();
+    locks.finishRound(/* isCreated= */ false);
     roundRunning = false;
     failCommits(failed, failure);
   }

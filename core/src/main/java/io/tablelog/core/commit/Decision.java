@@ -4,10 +4,10 @@ import io.tablelog.core.batch.SourceIds;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.InboxReceipt;
+import io.tablelog.core.lock.CommitDelays;
 import io.tablelog.core.message.Accepted;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.Refusal;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** What one round does with a request. */
@@ -22,8 +22,8 @@ sealed interface Decision {
     LEFT_TO_WRITER
   }
 
-  /** A reservation covers the request, for at most {@code reservedTime} more. */
-  record Delayed(Duration reservedTime) implements Decision {}
+  /** A lock or a reservation covers the request. */
+  record Delayed(CommitDelays.Delay cause) implements Decision {}
 
   /** An answer, which holds once the state that it rests on is durable and was the head. */
   sealed interface Answer extends Decision {

@@ -1,18 +1,21 @@
 package io.tablelog.core.commit;
 
 import com.google.common.collect.Comparators;
+import io.tablelog.core.lock.CommitDelays;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.runtime.Scheduler;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
- * The requests that wait for a reservation to end. Every round decides them again after its other
- * requests, so they share a log object with the holder's entry. Confined to the loop's executor.
+ * The requests that wait for a lock or a reservation. Every round decides them again after its
+ * other requests, so they share a log object with the holder's entry. Confined to the loop's
+ * executor.
  */
 final class DelayedCommits {
   static final CommitResponse RETRY_RESPONSE =
@@ -20,24 +23,24 @@ final class DelayedCommits {
 
   /**
    * After this time a request is told to come again. A client that heard nothing for much longer
-   * would send it to another server, which knows no in-memory hold.
+   * would send it to another server, which does not know the lock.
    */
-  private static final Duration MAX_WAIT = Duration.ofMillis(150);
+  static final Duration MAX_WAIT = Duration.ofMillis(150);
 
   private final Scheduler scheduler;
   private final Executor loop;
-  private final Reservations reservations;
+  private final CommitDelays delays;
   private final Consumer<PendingCommit> enqueueCommit;
   private final Set<PendingCommit> waiting = new LinkedHashSet<>();
 
   DelayedCommits(
       Scheduler scheduler,
       Executor loop,
-      Reservations reservations,
+      CommitDelays delays,
       Consumer<PendingCommit> enqueueCommit) {
     this.scheduler = scheduler;
     this.loop = loop;
-    this.reservations = reservations;
+    this.delays = delays;
     this.enqueueCommit = enqueueCommit;
   }
 
@@ -56,13 +59,20 @@ final class DelayedCommits {
     waiting.clear();
   }
 
+  /** Queues the requests again, after a lock has ended without a log object. */
+  void resumeCommits() {
+    List<PendingCommit> resumed = List.copyOf(waiting);
+    waiting.clear();
+    resumed.forEach(enqueueCommit);
+  }
+
   private void endWait(PendingCommit pending) {
     pending.wait = PendingCommit.Wait.ENDED;
     if (!waiting.remove(pending)) {
       return;
     }
     // Another committer may have ended a logged reservation, which only a round finds out.
-    if (reservations.isHeldInMemory() && pending.inboxCopy == null) {
+    if (delays.hasUnloggedExclusivePhase() && pending.inboxCopy == null) {
       scheduler.execute(() -> pending.response.complete(RETRY_RESPONSE));
     } else {
       enqueueCommit.accept(pending);

@@ -384,7 +384,9 @@ public final class HistoryChecker {
             lists -> state.files().findMissing(ImmutableList.copyOf(Iterables.concat(lists))))
         .thenApply(
             missing -> {
-              if (request.hasHold() && LoadedCommit.isStaged(request) && commit.damage() == null) {
+              if ((request.getLockLeaseId() != 0 || request.hasHold())
+                  && LoadedCommit.isStaged(request)
+                  && commit.damage() == null) {
                 attempts.putAttempt(
                     new RecentAttempts.Attempt(
                         request.getRecord().getEntry().getData(),

@@ -30,6 +30,7 @@ final class LeaseAccess {
     LeaseRestriction restriction = request.getLeaseRestriction();
     DataChange change = record.getEntry().getData();
     checkLease(restriction, record.getRenewLease().getLeaseId(), state);
+    checkLease(restriction, request.getLockLeaseId(), state);
     checkLease(restriction, record.getCloseLease().getLeaseId(), state);
     checkLease(restriction, change.getTransactionLeaseId(), state);
     change.getUploadsList().forEach(upload -> checkLease(restriction, upload.getLeaseId(), state));

@@ -58,9 +58,6 @@ final class PendingCommit {
   /** Whether an earlier request stored {@link #inboxCopy}, so that this one repeats its batch. */
   boolean hasResumedCopy;
 
-  /** Whether a copy was refused with a receipt, which a committer logs only with a hold. */
-  boolean hasLoggedHold;
-
   /** Counts the request's first copy in the inbox, and each one that followed a timeout. */
   int storeCount;
 
@@ -78,23 +75,12 @@ final class PendingCommit {
     this.inboxRequest = null;
   }
 
-  /**
-   * The writer of {@code stored} reads only the log, so it sees no redirect, preview or in-memory
-   * hold.
-   */
+  /** The writer of {@code stored} reads only the log, so it sees no redirect and no lock. */
   PendingCommit(InboxRequest stored, long baseSequence) {
-    CommitRequest.Builder adapted = stored.getRequest().toBuilder().clearAcceptsRedirect();
-    if (adapted.hasHold()) {
-      adapted.getHoldBuilder().setIsLogged(true).clearAcceptsPreview();
-    }
-    this.request = adapted.build();
+    this.request = stored.getRequest().toBuilder().clearAcceptsRedirect().clearLock().build();
     this.context = RequestContext.NONE;
     this.inboxRequest = stored;
     this.inboxCopy = new InboxCopy(stored.getId(), baseSequence);
-  }
-
-  boolean hasIgnoredCopy() {
-    return storeCount > 1;
   }
 
   void recordPostponement() {
@@ -133,10 +119,10 @@ final class PendingCommit {
           : Decision.Postponed.LEFT_TO_WRITER;
     }
     InboxReceipt receipt = inboxCopy.findReceipt();
+    // A committer of release 0.2 has refused the copy, and logged the hold that it asked for.
     if (receipt != null && receipt.getIsRefused()) {
       inboxCopy = null;
       hasResumedCopy = false;
-      hasLoggedHold = true;
       return null;
     }
     return receipt == null

@@ -21,6 +21,7 @@ import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.LockRequest;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.service.TableService;
@@ -56,9 +57,8 @@ final class RequestValidator {
       validateDefinitionChange(request);
     }
     NamingRules.validateRequest(request);
-    validateDuration(request.getHold().getDurationMs());
-    if (request.getHold().hasPredicate()) {
-      var unused = PredicateCodec.decodePredicate(request.getHold().getPredicate());
+    if (request.hasLock()) {
+      validateLock(request.getLock(), record);
     }
     switch (record.getKindCase()) {
       case ENTRY -> validateEntry(record.getEntry());
@@ -264,6 +264,26 @@ final class RequestValidator {
         "The lease timeout of %d ms must be positive and at most %d days",
         open.getTimeoutMs(),
         MAXIMUM_LEASE_TIMEOUT.toDays());
+  }
+
+  private static void validateLock(LockRequest lock, LogRecord record) {
+    RenewLease renewal = record.getRenewLease();
+    requireCondition(
+        record.hasRenewLease()
+            && renewal.equals(RenewLease.newBuilder().setLeaseId(renewal.getLeaseId()).build()),
+        "The record of a lock request must be a renewal that has only a lease_id");
+    requireCondition(
+        lock.getAction() != LockRequest.Action.UNRECOGNIZED && lock.getWorkMs() >= 0,
+        "The lock request has an unknown action=%d or a negative work_ms=%d",
+        lock.getActionValue(),
+        lock.getWorkMs());
+    requireCondition(
+        lock.getSerializedSize() <= MAXIMUM_RECORD_BYTE_COUNT,
+        "The lock request has %d bytes, but the limit is %d",
+        lock.getSerializedSize(),
+        MAXIMUM_RECORD_BYTE_COUNT);
+    validateDuration(lock.getMaxExclusiveMs());
+    validateDuration(lock.getTimeoutMs());
   }
 
   private static void validateDuration(long durationMs) {

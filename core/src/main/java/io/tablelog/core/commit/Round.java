@@ -2,12 +2,8 @@ package io.tablelog.core.commit;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import io.tablelog.core.commit.Decision.Postponed;
-import io.tablelog.core.expression.BoundPredicate;
-import io.tablelog.core.expression.PredicateCodec;
-import io.tablelog.core.expression.PredicateWidening;
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.DataChange;
@@ -23,17 +19,16 @@ import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.format.Reservation;
 import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.format.TableHeaderOrBuilder;
+import io.tablelog.core.lock.CommitDelays;
+import io.tablelog.core.lock.LoggedReservations;
 import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.RetentionObjects;
 import io.tablelog.core.message.CommitRequest;
-import io.tablelog.core.message.HoldRequest;
-import io.tablelog.core.message.HoldResponse;
 import io.tablelog.core.message.InboxRequest;
 import io.tablelog.core.message.Refusal;
 import io.tablelog.core.runtime.LazyValues;
 import io.tablelog.core.service.ServiceException;
-import io.tablelog.core.service.TableService;
 import io.tablelog.core.state.ControlState;
 import io.tablelog.core.state.EntryBatches;
 import io.tablelog.core.state.LeaseHolders;
@@ -41,7 +36,6 @@ import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.MigrationSources;
 import io.tablelog.core.state.StateTransition;
 import io.tablelog.core.state.TableState;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,7 +60,7 @@ final class Round {
 
   private final TableState state;
   private final BatchTracker batches;
-  private final Reservations reservations;
+  private final CommitDelays delays;
   private final LogReader log;
   private final StateTransition transition;
   private final List<LogRecord> records = new ArrayList<>();
@@ -79,14 +73,10 @@ final class Round {
   private int byteCount;
 
   Round(
-      TableState state,
-      long wallTimeMs,
-      BatchTracker batches,
-      Reservations reservations,
-      LogReader log) {
+      TableState state, long wallTimeMs, BatchTracker batches, CommitDelays delays, LogReader log) {
     this.state = state;
     this.batches = batches;
-    this.reservations = reservations;
+    this.delays = delays;
     this.log = log;
     recentOpenings = LazyValues.memoizeResult(() -> new RecentOpenings(state, log));
     long aheadMs = state.position().timestampMs() - wallTimeMs;
@@ -94,7 +84,7 @@ final class Round {
         aheadMs > 0 && aheadMs <= MAXIMUM_CLOCK_CORRECTION_MS ? wallTimeMs + aheadMs : wallTimeMs;
     transition = new StateTransition(state.control(), state.getSequence() + 1, timestampMs);
     batches.advanceTo(state);
-    reservations.updateReservations(transition);
+    delays.readState(transition);
   }
 
   boolean isEmpty() {
@@ -152,6 +142,9 @@ final class Round {
     }
     int recordCount = records.size();
     Decision decision = checkAndAccept(pending);
+    if (pending.loaded != null && pending.request.getRecord().hasEntry()) {
+      recordOutcome(pending, pending.loaded, decision, records.size() > recordCount);
+    }
     if (records.size() > recordCount) {
       if (pending.inboxCopy != null) {
         addReceipt(pending.inboxCopy.getRequestId(), decision);
@@ -161,6 +154,24 @@ final class Round {
       }
     }
     return decision;
+  }
+
+  /** Tells the lock queue what has become of an entry. */
+  private void recordOutcome(
+      PendingCommit pending, LoadedCommit commit, Decision decision, boolean isAccepted) {
+    if (isAccepted) {
+      delays.recordAcceptedEntry(pending.request, transition);
+    }
+    if (!(decision instanceof Decision.Response answer) || answer.response().hasRetryAfterMs()) {
+      return;
+    }
+    Refusal refusal = answer.response().getRefusal();
+    if (answer.response().hasRefusal() && refusal.getReason() == Refusal.Reason.CONFLICT) {
+      delays.recordConflict(
+          new CommitFootprint(pending.request, commit), refusal.getVersion(), pending.response);
+    } else {
+      delays.recordDecision(pending.request);
+    }
   }
 
   private boolean meetsConditions(InboxRequest stored) {
@@ -177,8 +188,6 @@ final class Round {
             .setVersion(transition.getHeader().getVersion());
     if (decision instanceof Decision.AcceptedControlRecord accepted) {
       receipt.setLeaseId(accepted.leaseId());
-    } else if (decision instanceof Decision.Response answer) {
-      receipt.setIsRefused(answer.response().hasRefusal());
     }
     receipts.put(requestId, receipt.build());
   }
@@ -194,9 +203,6 @@ final class Round {
     }
     if (earlyDecision == null && HistoryChecker.isNeeded(commit)) {
       earlyDecision = checkConflicts(commit.readSet(), pending.historyCheck);
-      if (earlyDecision instanceof Decision.Response refused) {
-        return answerConflict(pending, commit, refused.response().getRefusal());
-      }
     }
     if (earlyDecision == null
         && commit.record().hasRetain()
@@ -204,7 +210,7 @@ final class Round {
       earlyDecision = checkRetentionBarriers(requireNonNull(pending.historyCheck).sequence());
     }
     if (earlyDecision == null) {
-      earlyDecision = checkReservations(pending, commit);
+      earlyDecision = checkLocks(pending, commit);
     }
     return earlyDecision != null ? earlyDecision : acceptRequest(pending.request, commit);
   }
@@ -312,94 +318,16 @@ final class Round {
     return records.contains(RetentionObjects.BARRIER) ? Postponed.NEEDS_NEXT_ROUND : null;
   }
 
-  private @Nullable Decision checkReservations(PendingCommit pending, LoadedCommit commit) {
-    Duration delay = reservations.findDelay(commit);
-    if (delay.isZero()) {
+  private @Nullable Decision checkLocks(PendingCommit pending, LoadedCommit commit) {
+    CommitFootprint footprint = new CommitFootprint(pending.request, commit);
+    CommitDelays.Delay delay = delays.findDelay(footprint).orElse(null);
+    if (delay == null) {
       return null;
     }
+    delays.recordDelay(footprint, pending.response);
     return pending.wait == PendingCommit.Wait.ENDED
         ? new Decision.Response(DelayedCommits.RETRY_RESPONSE)
         : new Decision.Delayed(delay);
-  }
-
-  /** Adds to {@code refusal} what the transaction must wait for, and any hold that it gets. */
-  private Decision answerConflict(PendingCommit pending, LoadedCommit commit, Refusal refusal) {
-    HoldResponse.Builder hold =
-        HoldResponse.newBuilder()
-            .setEarlierReservationCount(reservations.countEarlierReservations(commit));
-    if (pending.request.hasHold()) {
-      // A request gets one hold, even if that has expired before its writer has read the receipt.
-      hold.setOutcome(
-          pending.hasLoggedHold
-              ? HoldResponse.Outcome.GRANTED
-              : pending.hasIgnoredCopy()
-                  // The committer has probably denied the hold, which it does not log.
-                  ? HoldResponse.Outcome.TABLE_BUSY
-                  : tryHold(pending.request, commit, hold));
-      hold.setDurationMs(reservations.findRemainingTime(commit.getTransactionLeaseId()).toMillis());
-    } else if (hold.getEarlierReservationCount() == 0) {
-      return Decision.refuseCommit(refusal);
-    }
-    return Decision.refuseCommit(refusal.toBuilder().setHold(hold).build());
-  }
-
-  /** Sets the wait in {@code response} if the budget denies the hold. */
-  private HoldResponse.Outcome tryHold(
-      CommitRequest request, LoadedCommit commit, HoldResponse.Builder response) {
-    long leaseId = commit.getTransactionLeaseId();
-    // A request is decided again after a lost race, and a copy of it may arrive.
-    if (!reservations.findRemainingTime(leaseId).isZero()) {
-      return HoldResponse.Outcome.GRANTED;
-    }
-    HoldBudget budget = reservations.getBudget();
-    // A holder that had to wait for an earlier reservation would stall the others for nothing.
-    Optional<Duration> queueTime = reservations.findHoldQueueTime(commit);
-    if (leaseId == 0 || queueTime.isEmpty()) {
-      budget.suspendRequest(leaseId);
-      return HoldResponse.Outcome.TABLE_BUSY;
-    }
-    HoldRequest hold = request.getHold();
-    Duration duration = Duration.ofMillis(hold.getDurationMs());
-    Duration wait = budget.requestHold(leaseId, duration);
-    if (!wait.isZero()) {
-      response.setBudgetWaitMs(Math.max(1, wait.toMillis()));
-      return HoldResponse.Outcome.TABLE_BUSY;
-    }
-    if (!hold.getIsUnconditional()
-        && !new UnexaminedChanges(commit.readSet(), request.getReadVersion())
-            .fitHold(state, entries, log)) {
-      budget.suspendRequest(leaseId);
-      return HoldResponse.Outcome.TOO_MANY_CHANGES;
-    }
-    budget.recordGrant(leaseId);
-    Duration totalDuration =
-        Comparators.min(duration.plus(queueTime.get()), TableService.MAX_RESERVATION);
-    startHold(
-        hold.toBuilder().setDurationMs(totalDuration.toMillis()).build(),
-        leaseId,
-        hold.hasPredicate()
-            ? PredicateCodec.decodePredicate(hold.getPredicate())
-            : commit.readSet().getPredicate());
-    return HoldResponse.Outcome.GRANTED;
-  }
-
-  private void startHold(HoldRequest hold, long leaseId, BoundPredicate predicate) {
-    if (reservations.mustLogHold(hold)) {
-      Reservation.Builder reservation =
-          Reservation.newBuilder()
-              .setPredicate(PredicateWidening.encodeCover(predicate))
-              .setDurationMs(hold.getDurationMs())
-              .setIsHold(transition.getHeader().hasFormat());
-      addRecord(
-          LogRecord.newBuilder()
-              .setRenewLease(
-                  RenewLease.newBuilder().setLeaseId(leaseId).setReservation(reservation))
-              .build());
-    } else {
-      reservations.startHold(
-          state.getSequence() + 1, leaseId, predicate, Duration.ofMillis(hold.getDurationMs()));
-    }
-    reservations.updateReservations(transition);
   }
 
   /** Answers with the last record, which is the data entry of a request that has several. */
@@ -467,11 +395,8 @@ final class Round {
           renewal.hasRewriteReservation()
               ? requested.toBuilder().setRenewLease(assignPriority(renewal)).build()
               : requested);
-      if (renewal.hasReservation()) {
-        reservations.endHold(renewal.getLeaseId());
-      }
       if (renewal.hasReservation() || renewal.hasRewriteReservation()) {
-        reservations.updateReservations(transition);
+        delays.readState(transition);
       }
       return new Decision.AcceptedControlRecord(/* leaseId= */ 0);
     }
@@ -483,9 +408,6 @@ final class Round {
     Entry entry = numbered.build();
     addRecord(LogRecord.newBuilder().setEntry(entry).build());
     entries.add(entry);
-    if (entry.getData().getTransactionLeaseId() != 0) {
-      reservations.updateReservations(transition);
-    }
     EntryBatches.listRecords(entry, header).forEach(acceptedBatches::addBatch);
     return Decision.acceptCommit(entry.getVersion());
   }
@@ -497,7 +419,8 @@ final class Round {
     RenewLease.Builder logged = renewal.toBuilder().clearKeepsPriority();
     logged
         .getRewriteReservationBuilder()
-        .setFirstSequence(renewal.getKeepsPriority() ? Reservations.getFirstSequence(replaced) : 0);
+        .setFirstSequence(
+            renewal.getKeepsPriority() ? LoggedReservations.getFirstSequence(replaced) : 0);
     return logged.build();
   }
 

@@ -1,5 +1,6 @@
 package io.tablelog.core.engine;
 
+import io.tablelog.core.lock.LockListener;
 import java.time.Duration;
 
 /**
@@ -19,7 +20,8 @@ public record EngineSettings(
     long checkpointObjectCount,
     long checkpointByteCount,
     Duration checkpointLeaseTimeout,
-    Duration idleTimeout) {
+    Duration idleTimeout,
+    LockListener lockListener) {
 
   /** Returns the settings of a direct client, whose caches take up to a quarter of the heap. */
   public static EngineSettings createDefault() {
@@ -29,7 +31,8 @@ public record EngineSettings(
         128,
         16 << 20,
         Duration.ofMinutes(10),
-        Duration.ofMinutes(5));
+        Duration.ofMinutes(5),
+        LockListener.NONE);
   }
 
   public EngineSettings withServerAddress(String address) {
@@ -39,7 +42,8 @@ public record EngineSettings(
         checkpointObjectCount,
         checkpointByteCount,
         checkpointLeaseTimeout,
-        idleTimeout);
+        idleTimeout,
+        lockListener);
   }
 
   public EngineSettings withCacheByteCount(long byteCount) {
@@ -49,12 +53,30 @@ public record EngineSettings(
         checkpointObjectCount,
         checkpointByteCount,
         checkpointLeaseTimeout,
-        idleTimeout);
+        idleTimeout,
+        lockListener);
+  }
+
+  public EngineSettings withLockListener(LockListener listener) {
+    return new EngineSettings(
+        serverAddress,
+        cacheByteCount,
+        checkpointObjectCount,
+        checkpointByteCount,
+        checkpointLeaseTimeout,
+        idleTimeout,
+        listener);
   }
 
   /** Sets both checkpoint triggers. {@link Long#MAX_VALUE} turns one off. */
   public EngineSettings withCheckpointInterval(long objectCount, long byteCount) {
     return new EngineSettings(
-        serverAddress, cacheByteCount, objectCount, byteCount, checkpointLeaseTimeout, idleTimeout);
+        serverAddress,
+        cacheByteCount,
+        objectCount,
+        byteCount,
+        checkpointLeaseTimeout,
+        idleTimeout,
+        lockListener);
   }
 }

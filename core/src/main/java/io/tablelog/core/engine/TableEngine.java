@@ -12,6 +12,8 @@ import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.head.HeadProbe;
 import io.tablelog.core.head.LogFollower;
 import io.tablelog.core.head.VersionResolver;
+import io.tablelog.core.lock.LockDescription;
+import io.tablelog.core.lock.LockQueue;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogWriter;
 import io.tablelog.core.message.ChangesRequest;
@@ -19,7 +21,8 @@ import io.tablelog.core.message.ChangesResponse;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.ConflictResponse;
-import io.tablelog.core.message.HoldResponse;
+import io.tablelog.core.message.LockRequest;
+import io.tablelog.core.message.LockResponse;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.message.Refusal;
@@ -134,6 +137,11 @@ public final class TableEngine implements TableBackend {
             history,
             scheduler,
             settings.serverAddress(),
+            new LockQueue(
+                name,
+                scheduler,
+                /* logsAllLocks= */ settings.serverAddress().isEmpty(),
+                settings.lockListener()),
             isStoreThrottled,
             this::handleCreation);
     serverAddress = settings.serverAddress();
@@ -182,9 +190,14 @@ public final class TableEngine implements TableBackend {
         .thenCompose(
             response ->
                 response.hasRefusal()
-                    ? addHeldChanges(request, describeRefusal(response.getRefusal()))
+                    ? serveHold(request, describeRefusal(response.getRefusal()), context)
                         .thenApply(refusal -> response.toBuilder().setRefusal(refusal).build())
-                    : CompletableFuture.completedFuture(response));
+                    : addHeadToGrant(request, response));
+  }
+
+  /** Describes the locks that this engine has in memory. */
+  public CompletableFuture<List<LockDescription>> describeLocks() {
+    return commitLoop.describeLocks();
   }
 
   @Override
@@ -446,9 +459,12 @@ public final class TableEngine implements TableBackend {
   }
 
   /** Saves a holder the round trips that would advance its read version. */
-  private CompletableFuture<Refusal> addHeldChanges(CommitRequest request, Refusal refusal) {
-    if (refusal.getHold().getOutcome() != HoldResponse.Outcome.GRANTED) {
-      return CompletableFuture.completedFuture(refusal);
+  private CompletableFuture<CommitResponse> addHeadToGrant(
+      CommitRequest request, CommitResponse response) {
+    if (request.getLock().getAction() != LockRequest.Action.EXCLUDE
+        || request.getLock().getReadVersion() == 0
+        || response.getLock().getState() != LockResponse.State.EXCLUSIVE) {
+      return CompletableFuture.completedFuture(response);
     }
     return reader
         .describeKnownHead()
@@ -456,16 +472,26 @@ public final class TableEngine implements TableBackend {
             head -> {
               ChangesRequest range =
                   ChangesRequest.newBuilder()
-                      .setAfterVersion(request.getReadVersion())
+                      .setAfterVersion(request.getLock().getReadVersion())
                       .setThroughVersion(head.getVersion())
                       .build();
-              HoldResponse.Builder hold = refusal.getHold().toBuilder().setHead(head);
+              LockResponse.Builder lock = response.getLock().toBuilder().setHead(head);
               return ChangePage.readPage(range, follower.getState(), log)
                   .thenApply(
-                      changes -> refusal.toBuilder().setHold(hold.setChanges(changes)).build());
+                      changes -> response.toBuilder().setLock(lock.setChanges(changes)).build());
             })
-        // The refusal stands, and the holder can still ask for the changes.
-        .exceptionally(failure -> refusal);
+        // The grant stands, and the holder can still ask for the changes.
+        .exceptionally(failure -> response);
+  }
+
+  private CompletableFuture<Refusal> serveHold(
+      CommitRequest request, Refusal refusal, RequestContext context) {
+    return HoldRequests.needsLock(request, refusal)
+        ? serveRequest(
+                () -> commitLoop.submitCommit(HoldRequests.createLockRequest(request), context))
+            .thenApply(response -> HoldRequests.addGrant(refusal, response))
+            .exceptionally(failure -> refusal)
+        : CompletableFuture.completedFuture(refusal);
   }
 
   private Refusal describeRefusal(Refusal refusal) {

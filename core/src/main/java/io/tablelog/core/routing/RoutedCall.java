@@ -133,10 +133,7 @@ final class RoutedCall<R> implements RequestWindow.Waiter {
       scheduler.scheduleTask(delay, () -> window.submitRequest(this, false));
       return;
     }
-    // A conflict precedes the check of reservations, and only reports them.
-    if (response instanceof CommitResponse commit
-        && (commit.getRefusal().getHold().getEarlierReservationCount() > 0
-            || commit.getRefusal().getHold().getBudgetWaitMs() > 0)) {
+    if (response instanceof CommitResponse commit && commit.getLock().getPosition() > 0) {
       route.recordReservationDelay(scheduler.getNanoTime());
     }
     if (response instanceof ReadResponse page) {

@@ -339,8 +339,9 @@ final class RoutingPass<R> {
     if (budgetedServers.contains(server)) {
       server.refundRetry();
     }
-    // A server that is cut off from storage still answers a repeated batch from memory.
-    if (!(response instanceof CommitResponse commit && commit.getAccepted().getDuplicate())) {
+    // A server that is cut off from storage still answers a repeated batch or a lock from memory.
+    if (!(response instanceof CommitResponse commit
+        && (commit.getAccepted().getDuplicate() || commit.hasLock()))) {
       degradeOvertakenServers(attempt.getSentNanos());
       avoidedServers.stream()
           .filter(

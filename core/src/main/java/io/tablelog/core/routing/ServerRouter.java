@@ -11,6 +11,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.LockRequest;
 import io.tablelog.core.routing.RoutedCall.CallSettings;
 import io.tablelog.core.routing.ServerMonitor.Health;
 import io.tablelog.core.runtime.Futures;
@@ -259,11 +260,11 @@ public final class ServerRouter {
   }
 
   /**
-   * Writers wait while a sequencer, or a compaction with a hold, reads the newest version. Only the
+   * Writers wait while a sequencer, or a job with a lock, reads the newest version. Only the
    * committer has that without a storage request.
    */
   private static boolean readsHeadNext(CommitRequest request) {
-    return request.getHold().hasPredicate()
+    return request.getLock().getAction() == LockRequest.Action.EXCLUDE
         || (request.getRecord().getEntry().getMembersCount() > 0
             && request.getReadPredicatesCount() > 0);
   }

@@ -25,6 +25,7 @@ public enum RequestClass {
   public static RequestClass classifyCommit(CommitRequest request) {
     RenewLease renewal = request.getRecord().getRenewLease();
     return request.getRecord().hasRenewLease()
+            && !request.getLock().hasPredicate()
             && !renewal.hasDeclaredPredicate()
             && !renewal.hasReservation()
             && !renewal.hasRewriteReservation()

@@ -18,9 +18,6 @@ public interface TableService {
   /** The longest time for which one reservation may delay other writers. */
   Duration MAX_RESERVATION = Duration.ofMinutes(2);
 
-  /** A rewrite reservation that exempts groups also exempts a compaction up to this output size. */
-  long MAX_EXEMPT_COMPACTION_BYTE_COUNT = 32 << 20;
-
   /** Serves any request. The other methods call this one without a deadline of their own. */
   <R> CompletableFuture<R> sendRequest(TableRequest<R> request, RequestContext context);
 

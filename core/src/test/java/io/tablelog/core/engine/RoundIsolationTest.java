@@ -113,7 +113,7 @@ class RoundIsolationTest {
                       .walk(
                           frames ->
                               frames.anyMatch(
-                                  frame -> frame.getClassName().endsWith(".Reservations")))) {
+                                  frame -> frame.getClassName().endsWith(".LoggedReservations")))) {
                 throw new IllegalStateException("injected");
               }
               return method.invoke(scheduler, arguments);

@@ -200,7 +200,7 @@ class SharedTableTest extends WarehouseTest {
   }
 
   @Test
-  void asksForAHoldWhenAGroupOvertakesEveryCatchUp() {
+  void takesALockThatAdmitsAppendsWhenAGroupOvertakesEveryCatchUp() {
     appendFiles(0, 20, 100);
     List<LeaseInfo> reservingLeases = new CopyOnWriteArrayList<>();
     ObjectStore store =
@@ -222,7 +222,7 @@ class SharedTableTest extends WarehouseTest {
       runStepWithPause(overtaken.loadTable("t"), this::removeFileInGroup);
     }
 
-    assertThat(reservingLeases.get(0).reservedUntil()).isPresent();
+    assertThat(reservingLeases.get(0).reservedUntil()).isEmpty();
     long groupCount = table.findLastBatch("stream").orElseThrow().batch().batchNumber() + 1;
     assertThat(listFiles(0))
         .extracting(DataFile::getLiveRowCount)

@@ -5,7 +5,7 @@ import io.tablelog.client.HistoryEntry;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.file.Partition;
-import io.tablelog.core.service.TableService;
+import io.tablelog.jobs.rewrite.BlockingJob;
 import io.tablelog.planner.task.FileActions;
 import io.tablelog.planner.task.FileChange;
 import io.tablelog.planner.task.StatementPlan;
@@ -38,9 +38,7 @@ final class Backlog {
   private final Map<String, AffectedFile> affectedFiles = new HashMap<>();
 
   private final Map<String, FileChange> changes = new HashMap<>();
-  private boolean hasRewrites;
-  private boolean hasUpserts;
-  private boolean hasMetGroup;
+  private boolean hasLargeCommit;
 
   record AffectedFile(DataFile file, FileActions actions) {
     String getPath() {
@@ -60,6 +58,7 @@ final class Backlog {
   }
 
   void addCommit(Change commit) {
+    boolean causesWork = false;
     Set<String> addedPaths = new HashSet<>();
     commit.addedFiles().forEach(file -> addedPaths.add(file.getPhysicalPath()));
     Set<String> unaffectedPaths = new HashSet<>();
@@ -70,7 +69,7 @@ final class Backlog {
         unaffectedPaths.add(file.getPhysicalPath());
       } else {
         moveVersions.merge(file.getPartition(), change.moveVersion(), Math::max);
-        recordCause(commit.entry());
+        causesWork = true;
       }
     }
     HistoryEntry.Kind kind = commit.entry().kind();
@@ -85,9 +84,10 @@ final class Backlog {
                   && unaffectedPaths.contains(file.getPhysicalPath()));
       if ((!hasOnlyUnaffectedRows || MarkerFiles.isMarkerFile(file)) && plan.mayDependOn(file)) {
         addFile(file, moveVersions.getOrDefault(file.getPartition(), 0L));
-        recordCause(commit.entry());
+        causesWork = true;
       }
     }
+    hasLargeCommit |= causesWork && BlockingJob.isLargeCommit(commit);
   }
 
   /**
@@ -117,20 +117,9 @@ final class Backlog {
     return changes.isEmpty();
   }
 
-  /**
-   * Returns whether some of the work comes from commits other than appends and those of {@link
-   * #hasUpserts}.
-   */
-  boolean hasRewrites() {
-    return hasRewrites;
-  }
-
-  /**
-   * Returns whether some of the work comes from groups that delete rows, or from small compactions
-   * beside them.
-   */
-  boolean hasUpserts() {
-    return hasUpserts;
+  /** Returns whether some of the work comes from a large commit. */
+  boolean hasLargeCommit() {
+    return hasLargeCommit;
   }
 
   /** Returns the estimated cost of the work, in bytes. */
@@ -158,8 +147,7 @@ final class Backlog {
             .sorted(Comparator.comparing(FileChange::getFile, OLDEST_FIRST))
             .toList();
     changes.clear();
-    hasRewrites = false;
-    hasUpserts = false;
+    hasLargeCommit = false;
     return taken;
   }
 
@@ -170,19 +158,6 @@ final class Backlog {
 
   void setActions(DataFile file, FileActions actions) {
     affectedFiles.put(file.getPhysicalPath(), new AffectedFile(file, actions));
-  }
-
-  private void recordCause(HistoryEntry entry) {
-    if (entry.removed().fileCount() > 0) {
-      hasMetGroup |= !entry.members().isEmpty();
-      boolean passesTurn =
-          !entry.members().isEmpty()
-              || (hasMetGroup
-                  && entry.kind() == HistoryEntry.Kind.COMPACTION
-                  && entry.added().byteCount() <= TableService.MAX_EXEMPT_COMPACTION_BYTE_COUNT);
-      hasRewrites |= !passesTurn;
-      hasUpserts |= passesTurn;
-    }
   }
 
   /**

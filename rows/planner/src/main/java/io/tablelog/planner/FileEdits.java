@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tablelog.client.Committed;
 import io.tablelog.client.Transaction;
+import io.tablelog.core.driver.CommitPolicy;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.RowCounts;
 import io.tablelog.jobs.JobResult;
@@ -110,6 +111,13 @@ final class FileEdits {
 
   private static long countLiveRows(Collection<DataFile> files) {
     return files.stream().mapToLong(DataFile::getLiveRowCount).sum();
+  }
+
+  CommitPolicy.Size classifyCommit() {
+    return CommitPolicy.Size.classifyCommit(
+        /* isCompaction= */ false,
+        removedFiles.size(),
+        addedFiles.values().stream().flatMap(List::stream).toList());
   }
 
   JobResult createResult(Committed committed, int roundCount) {

@@ -16,7 +16,6 @@ import io.tablelog.core.expression.Predicates;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.SchemaChangedException;
 import io.tablelog.jobs.TableJob;
-import io.tablelog.jobs.rewrite.ContendedCommit;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.planner.engine.Execution;
 import io.tablelog.planner.engine.Statement;
@@ -54,9 +53,9 @@ public final class RowChangeJob extends TableJob {
   public static JobResult commitStatement(
       Transaction transaction, Statement statement, RedoPolicy policy, @Nullable BatchId batch) {
     try {
-      ContendedCommit contention = ContendedCommit.createForStatement(transaction, policy);
-      return runStatement(transaction, contention, statement, policy, batch);
+      return runStatement(transaction, statement, policy, batch);
     } catch (StaleSourceException e) {
+      var unused = transaction.getAsync().getLock().releaseLock();
       throw e.toConflict("Run the statement again.");
     }
   }
@@ -86,8 +85,7 @@ public final class RowChangeJob extends TableJob {
   }
 
   private JobResult runUntilCommitted(Transaction transaction, @Nullable BatchId batch) {
-    ContendedCommit contention = ContendedCommit.createForStatement(transaction, policy);
-    Reruns reruns = new Reruns(transaction, contention, policy, statementFactory);
+    Reruns reruns = new Reruns(transaction, policy, statementFactory);
     boolean isRerun = statementFactory.hasFailedRun();
     boolean isOversized = false;
     while (true) {
@@ -95,7 +93,7 @@ public final class RowChangeJob extends TableJob {
           isRerun && !isOversized
               ? statementFactory.prepareIncrementalStatement(transaction)
               : statementFactory.prepareStatement(transaction)) {
-        return runStatement(transaction, contention, statement, policy, batch);
+        return runStatement(transaction, statement, policy, batch);
       } catch (StaleSourceException e) {
         reruns.prepareRerun(e);
         isRerun = true;
@@ -136,11 +134,7 @@ public final class RowChangeJob extends TableJob {
   }
 
   private static JobResult runStatement(
-      Transaction transaction,
-      ContendedCommit contention,
-      Statement statement,
-      RedoPolicy policy,
-      @Nullable BatchId batch) {
+      Transaction transaction, Statement statement, RedoPolicy policy, @Nullable BatchId batch) {
     Execution execution = new HoldAwareExecution(statement.getExecution(), transaction);
     try (var unused = SharedFileCache.registerStatement();
         var source =
@@ -152,8 +146,7 @@ public final class RowChangeJob extends TableJob {
         var targetReads =
             new TargetReads(
                 statement, transaction.getSnapshot().getDefinition().getSchema(), source)) {
-      return new StatementRun(
-              transaction, contention, statement, execution, source, targetReads, policy)
+      return new StatementRun(transaction, statement, execution, source, targetReads, policy)
           .runRounds(batch);
     }
   }

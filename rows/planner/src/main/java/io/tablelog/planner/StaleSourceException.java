@@ -3,6 +3,7 @@ package io.tablelog.planner;
 import io.tablelog.client.Change;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.core.expression.Predicate;
+import java.time.Duration;
 import java.util.List;
 
 /** Rows of the target that a statement's source or subquery read have changed. */
@@ -15,10 +16,14 @@ final class StaleSourceException extends RuntimeException {
   /** The number of appends and groups among the commits. */
   final long streamCommitCount;
 
+  /** The time since the end of the run's first round. */
+  final Duration retryDuration;
+
   private final long version;
 
   /** At least one of {@code commits} has changed the rows. */
-  StaleSourceException(Predicate readPredicate, List<Change> commits) {
+  StaleSourceException(Predicate readPredicate, List<Change> commits, Duration retryDuration) {
+    this.retryDuration = retryDuration;
     this.readPredicate = readPredicate;
     streamCommitCount =
         commits.stream()

@@ -1,5 +1,6 @@
 package io.tablelog.planner;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.primitives.ImmutableIntArray;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Change;
@@ -7,6 +8,7 @@ import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Committed;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Transaction;
+import io.tablelog.core.driver.CommitPolicy;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
@@ -16,7 +18,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.SchemaChangedException;
-import io.tablelog.jobs.rewrite.ContendedCommit;
+import io.tablelog.jobs.rewrite.BlockingJob;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.planner.engine.Execution;
 import io.tablelog.planner.engine.RowEngine;
@@ -27,7 +29,6 @@ import io.tablelog.planner.source.MaterializedSource;
 import io.tablelog.planner.task.StatementPlan;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,11 +38,10 @@ import org.slf4j.LoggerFactory;
  * commits, and examines them in the next round, until the log accepts the commit. The log checks it
  * like any other, so correctness does not depend on the delays that help it to finish.
  */
-final class StatementRun {
+final class StatementRun extends BlockingJob<Committed> {
   private static final Logger LOG = LoggerFactory.getLogger(StatementRun.class);
 
   private final Transaction transaction;
-  private final ContendedCommit contention;
   private final Statement statement;
   private final RedoPolicy policy;
   private final Snapshot firstSnapshot;
@@ -52,19 +52,20 @@ final class StatementRun {
   private final FileEdits edits;
   private final IncrementalResult result;
   private final StatementMarkers markers;
-  private final WriterDelays delays;
+  private final RoundPlacement placement;
+  private final Stopwatch retryTime = Stopwatch.createUnstarted();
+  private @Nullable BatchId batch;
   private boolean hasAdvanced;
 
   StatementRun(
       Transaction transaction,
-      ContendedCommit contention,
       Statement statement,
       Execution execution,
       MaterializedSource source,
       TargetReads targetReads,
       RedoPolicy policy) {
+    super(transaction);
     this.transaction = transaction;
-    this.contention = contention;
     this.statement = statement;
     this.policy = policy;
     firstSnapshot = transaction.getSnapshot();
@@ -94,9 +95,7 @@ final class StatementRun {
             edits,
             /* marksDeletedRows= */ !clearsTable && !statement.isOverwrite());
     result = new IncrementalResult(plan, execution, source, backlog, edits);
-    delays =
-        new WriterDelays(
-            transaction, contention, getAllReads(), policy, execution.getMaxDriverWeight());
+    placement = new RoundPlacement(execution.getMaxDriverWeight());
     transaction.setPreviewListener(
         files -> {
           targetReads.prefetchFiles(files);
@@ -142,6 +141,7 @@ final class StatementRun {
    * @throws StaleSourceException if the statement must read its source again
    */
   JobResult runRounds(@Nullable BatchId batch) {
+    this.batch = batch;
     runFirstRound();
     if (batch == null
         && statement.skipsEmptyCommit()
@@ -149,15 +149,13 @@ final class StatementRun {
         && transaction.getDefinition().equals(firstSnapshot.getDefinition())) {
       return edits.createResult(new Committed(firstSnapshot.getVersion(), false), 1);
     }
-    for (int passCount = 1; ; passCount++) {
-      int remainingPassCount = policy.maxRoundCount() - passCount;
-      Optional<Committed> committed =
-          tryCommit(batch, /* isLastPass= */ remainingPassCount <= 0)
-              .or(() -> catchUp(batch, /* isLastRound= */ remainingPassCount == 1));
-      if (committed.isPresent()) {
-        return edits.createResult(committed.get(), result.getRoundCount());
-      }
-    }
+    retryTime.start();
+    Committed committed =
+        commitWithRetries(
+            CommitPolicy.createDefault(edits.classifyCommit())
+                .withMaxExclusive(policy.reservation())
+                .withMaxRoundCount(policy.maxRoundCount()));
+    return edits.createResult(committed, result.getRoundCount());
   }
 
   private void runFirstRound() {
@@ -167,96 +165,82 @@ final class StatementRun {
         firstSnapshot
             .withStatistics(StatisticsSelection.of(plan.getPruningFieldIds()))
             .scanFiles(readPredicate));
-    try (RoundTimer timer = new RoundTimer()) {
-      runRound(timer);
-    }
+    examineBacklog();
   }
 
-  /** Returns empty if the statement needs another round. */
-  private Optional<Committed> tryCommit(@Nullable BatchId batch, boolean isLastPass) {
+  @Override
+  protected @Nullable Committed commitTransaction() {
     boolean dependsOnFileLayout = statement.dependsOnFileLayout();
     if (dependsOnFileLayout && targetReads.hasOtherReads()) {
       transaction.recordFileLayoutRead();
     }
     // A server of an earlier release ignores that declaration.
-    boolean mayMissCompaction = dependsOnFileLayout && !hasAdvanced;
-    if (!isLastPass && (mayMissCompaction || delays.isStillConverging())) {
-      return Optional.empty();
-    }
-    if (result.getRoundCount() > 1 && !transaction.isHolding()) {
-      // Leaves room for the last round's files, so that no list is staged during a hold.
-      transaction.stageFiles();
+    if (dependsOnFileLayout && !hasAdvanced && policy.maxRoundCount() > 1) {
+      return null;
     }
     transaction.setRowCounts(edits.countRows());
-    Supplier<Committed> attempt =
-        () -> batch == null ? transaction.commitWithoutBatchId() : transaction.commitBatch(batch);
-    if (isLastPass) {
-      return Optional.of(attempt.get());
-    }
-    try {
-      return Optional.of(contention.commitInTurn(attempt));
-    } catch (CommitConflictException conflict) {
-      delays.checkCanFinish(conflict);
-      return Optional.empty();
-    }
+    return batch == null ? transaction.commitWithoutBatchId() : transaction.commitBatch(batch);
   }
 
-  /** Runs the next round, unless it returns the commit of a concurrent run of {@code batch}. */
-  private Optional<Committed> catchUp(@Nullable BatchId batch, boolean isLastRound) {
-    if (isLastRound) {
-      delays.reserveLastRound();
-    }
-    try (RoundTimer timer = new RoundTimer()) {
-      return runNextRound(batch, timer);
-    }
-  }
-
-  private Optional<Committed> runNextRound(@Nullable BatchId batch, RoundTimer timer) {
-    collectBacklog();
+  @Override
+  protected RoundSize collectBacklog() {
+    examineCommits();
     if (backlog.isEmpty() && !result.hasRecountedSourceRows()) {
       markers.updateMarkers();
-      delays.recordRound(0, timer, /* ranInDriver= */ true);
-      return Optional.empty();
+      return RoundSize.EMPTY;
     }
+    boolean fitsDriver = placement.fitsDriver(backlog);
     // That commit changes the same rows, so this run would redo all of them.
-    Optional<Committed> duplicate =
-        batch == null || delays.fitsDriver(backlog)
-            ? Optional.empty()
-            : transaction.findDuplicate(batch);
-    if (duplicate.isEmpty()) {
-      runRound(timer);
+    if (batch != null && !fitsDriver) {
+      transaction.findDuplicate(batch).ifPresent(this::finishJob);
     }
-    return duplicate;
+    return fitsDriver && !backlog.hasLargeCommit() ? RoundSize.SMALL : RoundSize.LARGE;
   }
 
-  private void collectBacklog() {
-    advanceReadVersion();
-    if (delays.reserveIfStarved(backlog)) {
-      advanceReadVersion();
-    }
-    if (!delays.fitsDriver(backlog)) {
-      transaction.releaseHold();
+  @Override
+  protected void redoBacklog() {
+    examineBacklog();
+    if (!transaction.isHolding()) {
+      // Leaves room for the last round's files, so that no list is staged while others wait.
+      transaction.stageFiles();
     }
   }
 
-  private void runRound(RoundTimer timer) {
+  /** A rerun keeps the position of the lock. */
+  @Override
+  public boolean keepsLock(Throwable failure) {
+    return failure instanceof StaleSourceException;
+  }
+
+  @Override
+  protected String getSubject() {
+    return "The statement";
+  }
+
+  @Override
+  protected String describeRemedy() {
+    return "Set a longer reservation, give it more cores, or narrow its condition to fewer partitions.";
+  }
+
+  private void examineBacklog() {
+    Stopwatch stopwatch = Stopwatch.createStarted();
     long weight = backlog.getWeight();
-    boolean runsInDriver = delays.fitsDriver(backlog);
+    boolean runsInDriver = placement.fitsDriver(backlog);
     result.runRound(runsInDriver, transaction.isHolding());
     markers.updateMarkers();
-    delays.recordRound(weight, timer, runsInDriver);
+    placement.recordRound(weight, runsInDriver);
     LOG.debug(
         "Round {} examined weight={} at version {} in {} ms, with isHolding={} and isQueued={}",
         result.getRoundCount(),
         weight,
-        transaction.getSnapshot().getVersion(),
-        timer.getDuration().toMillis(),
+        getReadVersion(),
+        stopwatch.elapsed().toMillis(),
         transaction.isHolding(),
-        contention.isQueued());
+        transaction.getAsync().getLock().isQueued());
     statement.reportRound(result.getRoundCount());
   }
 
-  private void advanceReadVersion() {
+  private void examineCommits() {
     List<Change> commits = transaction.advanceReadVersion();
     hasAdvanced = true;
     if (!isPlanValid(transaction.getSnapshot())) {
@@ -265,7 +249,7 @@ final class StatementRun {
     }
     if (!targetReads.applyCommits(commits)) {
       edits.cancelEdits();
-      throw new StaleSourceException(getAllReads(), commits);
+      throw new StaleSourceException(getAllReads(), commits, retryTime.elapsed());
     }
     commits.forEach(backlog::addCommit);
     commits.forEach(markers::addCommit);

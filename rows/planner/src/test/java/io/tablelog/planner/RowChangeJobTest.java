@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tablelog.client.BatchId;
@@ -22,7 +21,7 @@ import io.tablelog.planner.engine.Statement;
 import io.tablelog.testing.KnownBugs;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -284,10 +284,10 @@ class RowChangeJobTest {
   }
 
   @Test
-  void takesNoTurnAgainstGroupsBeforeItHasLostAHold() {
+  void delaysGroupsOnlyInItsLastRound() {
     table.appendRows(createRows(0, 10));
     Merge merge = Merge.createUpsert(createRows(5, 15));
-    Stopwatch roundTime = Stopwatch.createStarted();
+    List<Boolean> holdsByRound = new ArrayList<>();
     Job job =
         new RowChangeJob(
             table.getTable(),
@@ -298,25 +298,19 @@ class RowChangeJobTest {
                     merge,
                     EXECUTION,
                     round -> {
-                      // A round of over 300 ms asks for a long hold, which has no file limit.
-                      if (round <= 2 && roundTime.elapsed().toMillis() >= 300) {
-                        transaction.getAsync().setMinHold(Duration.ZERO);
-                      }
-                      if (table.getTable().getLeases().stream()
-                          .allMatch(lease -> lease.reservedUntil().isEmpty())) {
+                      holdsByRound.add(transaction.isHolding());
+                      if (!transaction.isHolding()) {
                         assertThat(table.getTable().getLeases())
-                            .allMatch(lease -> lease.reservations().isEmpty());
-                        // The first rounds meet too many files for a hold.
+                            .allMatch(lease -> lease.reservedUntil().isEmpty());
                         for (int count = round <= 2 ? 65 : 1; count > 0; count--) {
                           table.commitGroup(createRows(round, round + 10));
                         }
                       }
-                      roundTime.reset().start();
                     }));
 
     JobResult result = job.commitWithoutBatchId();
 
-    assertThat(result.roundCount()).isGreaterThan(3);
+    assertThat(holdsByRound).startsWith(false, false).endsWith(true).containsOnlyOnce(true);
     table.checkSerialResult(merge, result.version());
   }
 
@@ -392,17 +386,25 @@ class RowChangeJobTest {
   }
 
   @Test
-  void keepsItsReservationWhileOlderHoldersChangeItsSource() {
-    Deque<Transaction> holders = new ArrayDeque<>();
+  void runsOnceMoreAfterOlderHoldersHaveChangedItsSource() {
+    Deque<Transaction> holders = new ConcurrentLinkedDeque<>();
     for (int index = 0; index < 6; index++) {
       holders.add(table.getTable().beginTransaction());
       holders.getLast().reserveRows(Predicates.alwaysTrue(), Duration.ofMinutes(2));
     }
     Merge merge = Merge.createUpsert(createRows(0, 3));
+    AtomicInteger runCount = new AtomicInteger();
     IntConsumer commitHolder =
         round -> {
-          if (!holders.isEmpty()) {
+          if (runCount.incrementAndGet() == 1) {
             table.commitRows(holders.remove(), createRows(0, 1));
+            var unused =
+                CompletableFuture.runAsync(
+                    () -> {
+                      while (!holders.isEmpty()) {
+                        table.commitRows(holders.remove(), createRows(0, 1));
+                      }
+                    });
           }
         };
     Job job =
@@ -427,6 +429,7 @@ class RowChangeJobTest {
             });
     table.checkSerialResult(merge, job.commitWithoutBatchId().version());
     assertThat(holders).isEmpty();
+    assertThat(runCount).hasValue(2);
   }
 
   @Test

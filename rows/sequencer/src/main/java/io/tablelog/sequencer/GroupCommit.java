@@ -10,6 +10,7 @@ import io.tablelog.client.Committed;
 import io.tablelog.client.GroupRefusedException;
 import io.tablelog.client.LeaseClosedException;
 import io.tablelog.client.Transaction;
+import io.tablelog.core.driver.CommitPolicy;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.RowCounts;
@@ -17,7 +18,7 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.markers.InsertBounds;
-import io.tablelog.jobs.rewrite.ContendedCommit;
+import io.tablelog.jobs.rewrite.BlockingJob;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.parquet.store.WorkingMemory;
@@ -44,14 +45,10 @@ import org.slf4j.LoggerFactory;
  */
 final class GroupCommit implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(GroupCommit.class);
-  private static final int MAX_ROUND_COUNT = 100;
   private static final Duration MAX_HOLD = Duration.ofSeconds(30);
 
-  /** Beside constant writers, a round this long is not repeated without a hold or a turn. */
+  /** Beside constant writers, a round this long is not repeated without a lock. */
   private static final Duration LONG_ROUND = Duration.ofSeconds(1);
-
-  /** A group fails after this many consecutive conflicts in its turn that no hold could prevent. */
-  private static final int MAX_OVERLONG_ROUND_COUNT = 3;
 
   /**
    * A shorter wait keeps its memory, because a preempted group's next round starts from scratch.
@@ -62,7 +59,6 @@ final class GroupCommit implements AutoCloseable {
 
   private final SequencerContext context;
   private final Transaction transaction;
-  private final ContendedCommit contention;
   private final InterleavedWrites interleaving;
 
   /** Covers {@link #plan}, which is null while this is closed. */
@@ -87,11 +83,6 @@ final class GroupCommit implements AutoCloseable {
   /** Whether the read version includes every commit that preceded the members' submission. */
   private boolean isHeadConfirmed;
 
-  /** The conflicts at which the group did not have to wait for other transactions. */
-  private int conflictCount;
-
-  private int overlongRoundCount;
-  private boolean isOverdue;
   private boolean hasRefusal;
 
   GroupCommit(
@@ -104,7 +95,6 @@ final class GroupCommit implements AutoCloseable {
     this.memory = memory;
     this.context = context;
     this.transaction = transaction;
-    this.contention = ContendedCommit.createForUpserts(transaction, MAX_HOLD);
     this.members = new ArrayList<>(batches);
     transaction.setOperation(Sequencer.OPERATION);
     transaction.setPreviewListener(context.index()::prefetchFiles);
@@ -112,7 +102,7 @@ final class GroupCommit implements AutoCloseable {
 
   /**
    * After a long wait, the group's next round has the batches that {@code source} yields, if any.
-   * Those that arrived during the wait would otherwise need a turn and a hold of their own.
+   * Those that arrived during the wait would otherwise need a lock of their own.
    */
   void setMemberSource(Supplier<Optional<List<WaitingBatch>>> source) {
     memberSource = source;
@@ -178,118 +168,118 @@ final class GroupCommit implements AutoCloseable {
    */
   List<DataFile> commitBatches(Consumer<GroupEdits> editsListener) {
     memory.reacquireBytes();
-    context.progress().startCommitWait();
-    Stopwatch stopwatch = Stopwatch.createStarted();
     restartReads(0);
-    for (int roundCount = 1; ; ) {
-      Predicate keyPredicate = prepareAttempt();
-      if (keyPredicate == null) {
-        return List.of();
-      }
-      context.progress().recordStep();
-      editsListener.accept(edits);
-      Duration roundDuration = stopwatch.elapsed();
-      contention.setPredicate(keyPredicate);
-      contention.recordRound(roundDuration);
-      // One conflict is usually with a job that has just used the table's hold.
-      boolean expectsConflict =
-          interleaving.isWriteExpected() && roundDuration.compareTo(LONG_ROUND) > 0;
-      if (roundCount > 1 || expectsConflict) {
-        contention.requestHold(/* isShrinking= */ false);
-        if (context.progress().isOverdue() && !transaction.isHolding()) {
-          Transfers.awaitResult(markOverdue());
-        }
-      }
-      Stopwatch waitTime = Stopwatch.createStarted();
-      try {
-        Committed committed = contention.commitInTurn(() -> sendGroup(waitTime));
-        context.progress().endCommitWait();
-        context.progress().recordStep();
-        LOG.debug(
-            "Round {} took {} ms and committed {} batches as version {} after {} ms",
-            roundCount,
-            roundDuration.toMillis(),
-            members.size(),
-            committed.version(),
-            waitTime.elapsed().toMillis());
-        JobResult result =
-            JobResult.createResult(committed, edits.added(), edits.removed(), roundCount);
-        interleaving.recordGroup(committed.version(), readFiles);
-        if (isOverdue) {
-          interleaving.recordOverdueGroup();
-        }
-        for (int index = 0; index < members.size(); index++) {
-          members.get(index).outcome().complete(result.withRowCounts(rowCounts.get(index)));
-        }
-        return edits.added();
-      } catch (GroupRefusedException refusal) {
-        context.progress().recordStep();
-        LOG.debug(
-            "Round {} took {} ms, and of its {} batches, the log refused duplicates={} and failures={}",
-            roundCount,
-            roundDuration.toMillis(),
-            members.size(),
-            refusal.getDuplicates().keySet(),
-            refusal.getFailures());
-        refusal
-            .getDuplicates()
-            .forEach((index, original) -> members.get(index).completeAsDuplicate(original));
-        refusal
-            .getFailures()
-            .forEach(
-                (index, failure) -> members.get(index).outcome().completeExceptionally(failure));
-        if (!transaction.isHolding()
-            && refusal.getFailures().values().stream()
-                .anyMatch(LeaseClosedException.class::isInstance)) {
-          closedLeaseListener.run();
-          context.progress().recordStep();
-        }
-        memory.reacquireBytes();
-        stopwatch.reset().start();
-        if (!transaction.isHolding()) {
-          if (expectsConflict) {
-            contention.requestTurn();
-          }
-          // The remaining members need a round anyway, which should not start out of date.
-          restartReads(0);
-        }
-      } catch (CommitConflictException conflict) {
-        context.progress().recordStep();
-        LOG.debug(
-            "Round {} took {} ms and conflicted, with isHolding={}, isQueued={} and isWaiting={}: {}",
-            roundCount,
-            roundDuration.toMillis(),
-            transaction.isHolding(),
-            contention.isQueued(),
-            contention.isWaiting(),
-            conflict.getMessage());
-        checkCanFinish(conflict, roundDuration);
-        memory.reacquireBytes();
-        if ((++roundCount > 2 || expectsConflict) && !transaction.isHolding()) {
-          contention.requestTurn();
-        }
-        stopwatch.reset().start();
-        if (roundCount <= 3
-            && !expectsConflict
-            && !transaction.isHolding()
-            && contention.getIdleTime().isZero()) {
-          // Confirming the head would cost a request to the store.
-          restartReads(conflict.getConflictingVersion());
-        } else {
-          transaction.advanceReadVersion();
-          context.progress().recordStep();
-        }
-      }
-      if (waitTime.elapsed().compareTo(LONG_ROUND) > 0 && !transaction.isHolding()) {
-        memberSource.get().ifPresent(this::replaceMembers);
-      }
-    }
+    return new Rounds(editsListener).runRounds();
   }
 
-  private CompletableFuture<Void> markOverdue() {
-    isOverdue = true;
-    interleaving.recordOverdueGroup();
-    return contention.markOverdue();
+  /** Yields the added files. */
+  private final class Rounds extends BlockingJob<List<DataFile>> {
+    private final Consumer<GroupEdits> editsListener;
+    private final Stopwatch waitTime = Stopwatch.createUnstarted();
+    private int roundCount;
+    private long conflictVersion;
+
+    Rounds(Consumer<GroupEdits> editsListener) {
+      super(transaction);
+      this.editsListener = editsListener;
+    }
+
+    List<DataFile> runRounds() {
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      redoBacklog();
+      boolean expectsConflict =
+          interleaving.isWriteExpected() && stopwatch.elapsed().compareTo(LONG_ROUND) > 0;
+      return isFinished()
+          ? List.of()
+          : commitWithRetries(CommitPolicy.forGroups(MAX_HOLD), expectsConflict);
+    }
+
+    @Override
+    protected void checkWait() {
+      releaseMemoryIfPreempted(waitTime);
+      context.progress().recordStep();
+    }
+
+    @Override
+    protected RoundSize collectBacklog() {
+      memory.reacquireBytes();
+      if (transaction.isHolding()) {
+        var unused = transaction.advanceReadVersion();
+      } else {
+        // Confirming the head would cost a request to the store.
+        restartReads(conflictVersion);
+      }
+      if (waitTime.elapsed().compareTo(LONG_ROUND) > 0) {
+        memberSource.get().ifPresent(GroupCommit.this::replaceMembers);
+      }
+      return RoundSize.SMALL;
+    }
+
+    @Override
+    protected void redoBacklog() {
+      roundCount++;
+      Predicate keyPredicate = prepareAttempt();
+      if (keyPredicate == null) {
+        finishJob(List.of());
+        return;
+      }
+      transaction.getAsync().setLockPredicate(keyPredicate);
+      context.progress().recordStep();
+      editsListener.accept(edits);
+      waitTime.reset().start();
+    }
+
+    @Override
+    protected List<DataFile> commitTransaction() {
+      while (!isFinished()) {
+        try {
+          Committed committed = sendGroup(waitTime);
+          JobResult result =
+              JobResult.createResult(committed, edits.added(), edits.removed(), roundCount);
+          interleaving.recordGroup(committed.version(), readFiles);
+          for (int index = 0; index < members.size(); index++) {
+            members.get(index).outcome().complete(result.withRowCounts(rowCounts.get(index)));
+          }
+          return edits.added();
+        } catch (GroupRefusedException refusal) {
+          refusal
+              .getDuplicates()
+              .forEach((index, original) -> members.get(index).completeAsDuplicate(original));
+          refusal
+              .getFailures()
+              .forEach(
+                  (index, failure) -> members.get(index).outcome().completeExceptionally(failure));
+          if (!transaction.isHolding()
+              && refusal.getFailures().values().stream()
+                  .anyMatch(LeaseClosedException.class::isInstance)) {
+            closedLeaseListener.run();
+            context.progress().recordStep();
+          }
+          memory.reacquireBytes();
+          if (!transaction.isHolding()) {
+            // The remaining members need a round anyway, which should not start out of date.
+            restartReads(0);
+          }
+          redoBacklog();
+        } catch (CommitConflictException conflict) {
+          conflictVersion = conflict.getConflictingVersion();
+          throw conflict;
+        } finally {
+          context.progress().recordStep();
+        }
+      }
+      return List.of();
+    }
+
+    @Override
+    protected String getSubject() {
+      return "The upserts";
+    }
+
+    @Override
+    protected String describeRemedy() {
+      return "Send smaller batches, or give the sequencer more cores.";
+    }
   }
 
   private void replaceMembers(List<WaitingBatch> batches) {
@@ -305,17 +295,17 @@ final class GroupCommit implements AutoCloseable {
   }
 
   /**
-   * One slow request must not cost an overdue group its turn, so it is sent once more. Without an
-   * earlier answer, the group is overdue because of an outage, and fails at its first timeout.
+   * One slow request must not fail a group that has waited for others, so it is sent once more.
+   * Without an earlier answer the cause is an outage, and the group fails at its first timeout.
    */
   private Committed sendGroup(Stopwatch waitTime) {
     try {
       return sendRequest(waitTime);
     } catch (CommitOutcomeUnknownException unknown) {
-      if (!isOverdue || !hasRefusal) {
+      if (!hasRefusal) {
         throw unknown;
       }
-      LOG.debug("The overdue group is sent again", unknown);
+      LOG.debug("The group is sent again", unknown);
       return sendRequest(waitTime);
     }
   }
@@ -331,15 +321,8 @@ final class GroupCommit implements AutoCloseable {
                     .toList());
     CountDownLatch completion = new CountDownLatch(1);
     var unused = outcome.whenComplete((committed, failure) -> completion.countDown());
-    // A group that polls for its turn gets each response at once, so the check comes first.
     do {
       releaseMemoryIfPreempted(waitTime);
-      if (waitTime.elapsed().compareTo(LONG_ROUND) > 0
-          && context.progress().isOverdue()
-          && !transaction.isHolding()) {
-        // The commit may close the lease first. Its own outcome decides.
-        var unusedTurn = markOverdue();
-      }
     } while (!Uninterruptibles.awaitUninterruptibly(completion, PREEMPTION_CHECK_INTERVAL));
     try {
       return Transfers.awaitResult(outcome);
@@ -358,27 +341,6 @@ final class GroupCommit implements AutoCloseable {
       memory.close();
     }
     return isPreempted;
-  }
-
-  /** Throws {@code conflict}, with the reason, if the group cannot commit even in its turn. */
-  private void checkCanFinish(CommitConflictException conflict, Duration roundDuration) {
-    conflictCount += contention.isWaiting() ? 0 : 1;
-    if (roundDuration.compareTo(MAX_HOLD) <= 0) {
-      overlongRoundCount = 0;
-    } else if (conflictCount > 2 && !contention.isQueued()) {
-      overlongRoundCount++;
-    }
-    if (conflictCount == MAX_ROUND_COUNT || overlongRoundCount == MAX_OVERLONG_ROUND_COUNT) {
-      throw new CommitConflictException(
-          "The upserts cannot catch up with other writers: after %s conflicts, their last round took %s ms, and they may delay other writers for %s ms. Send smaller batches, or give the sequencer more cores. %s"
-              .formatted(
-                  conflictCount,
-                  roundDuration.toMillis(),
-                  MAX_HOLD.toMillis(),
-                  conflict.getMessage()),
-          conflict.getConflictingVersion(),
-          conflict.getConflictingFiles());
-    }
   }
 
   /**

@@ -24,11 +24,6 @@ final class InterleavedWrites {
     lastGroupVersion = version;
   }
 
-  /** A group that was prepared ahead of an overdue one would need a turn of its own. */
-  synchronized void recordOverdueGroup() {
-    consecutiveCount = MIN_CONSECUTIVE_COUNT;
-  }
-
   /** Returns whether another writer will probably add a file that the next group must read. */
   synchronized boolean isWriteExpected() {
     return consecutiveCount == MIN_CONSECUTIVE_COUNT;

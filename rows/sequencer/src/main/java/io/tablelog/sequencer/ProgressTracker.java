@@ -1,7 +1,6 @@
 package io.tablelog.sequencer;
 
 import com.google.common.base.Stopwatch;
-import io.tablelog.jobs.rewrite.TurnPreemption;
 import java.util.OptionalLong;
 
 /**
@@ -22,11 +21,6 @@ final class ProgressTracker {
 
   synchronized void endCommitWait() {
     commitWait.reset();
-  }
-
-  /** Includes the time of earlier groups whose members were all refused. */
-  synchronized boolean isOverdue() {
-    return commitWait.elapsed().compareTo(TurnPreemption.OVERDUE_TIME) > 0;
   }
 
   void recordStep() {

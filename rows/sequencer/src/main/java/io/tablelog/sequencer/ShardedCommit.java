@@ -2,15 +2,13 @@ package io.tablelog.sequencer;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Stopwatch;
-import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.tablelog.client.BatchGroups;
 import io.tablelog.client.BatchId;
-import io.tablelog.client.CommitConflictException;
+import io.tablelog.client.Change;
 import io.tablelog.client.Committed;
 import io.tablelog.client.FileAllocator;
 import io.tablelog.client.GroupRefusedException;
@@ -19,6 +17,7 @@ import io.tablelog.client.PreviousBatch;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.client.internal.sequencing.SequencerClient;
+import io.tablelog.core.driver.CommitPolicy;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.PredicateWidening;
 import io.tablelog.core.expression.Predicates;
@@ -28,14 +27,13 @@ import io.tablelog.core.file.RowCounts;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.service.TableService;
 import io.tablelog.jobs.markers.ReplacedMarkers;
-import io.tablelog.jobs.rewrite.ContendedCommit;
+import io.tablelog.jobs.rewrite.BlockingJob;
 import io.tablelog.parquet.deletion.DeletedPositions;
 import io.tablelog.parquet.deletion.DeletionVectorReader;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
 import io.tablelog.parquet.store.TaskUploads;
 import io.tablelog.parquet.store.Transfers;
 import java.io.Serializable;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -57,10 +55,6 @@ public final class ShardedCommit {
   /** A table's servers take a batch of up to this many changes, which therefore needs no shards. */
   public static final int MAX_SERVED_CHANGE_COUNT = ChangeBatchRouter.MAX_SERVED_CHANGE_COUNT;
 
-  private static final int MAX_ROUND_COUNT = 6;
-  private static final int RESERVED_ROUND_COUNT = 3;
-  private static final Duration MIN_RESERVATION = Duration.ofSeconds(5);
-
   /** The work for one shard. It may run several times. */
   public interface Task<T extends Serializable> extends Serializable {
     T computeResult(ChangeShard shard);
@@ -76,7 +70,6 @@ public final class ShardedCommit {
 
   private final Table table;
   private final Transaction transaction;
-  private final ContendedCommit contention;
   private final Shards shards;
   private final UnaryOperator<TableDefinition> selectKey;
   private final List<Integer> shardIndexes;
@@ -106,15 +99,14 @@ public final class ShardedCommit {
     this.selectKey = selectKey;
     this.table = table;
     this.transaction = transaction;
-    this.contention = ContendedCommit.createForUpserts(transaction, TableService.MAX_RESERVATION);
     this.shards = shards;
     this.shardIndexes = IntStream.range(0, shards.getShardCount()).boxed().toList();
     transaction.setOperation(Sequencer.OPERATION);
   }
 
   /**
-   * Has the outcomes of {@link KeyedTable#commitBatch}. After a conflict, it reserves its keys and
-   * runs the affected shards again.
+   * Has the outcomes of {@link KeyedTable#commitBatch}. After a conflict, it runs the affected
+   * shards again.
    *
    * @param batch null for a commit without a batch id
    * @param checkInput throws if the changes depend on rows of the table that have changed
@@ -124,38 +116,67 @@ public final class ShardedCommit {
     GroupedBatch member =
         GroupedBatch.of(batch == null ? KeyedTable.generateBatchId() : batch, Sequencer.OPERATION);
     return SequencerClient.runInWriterOrder(
-        table, member, () -> runRounds(member, previous, checkInput));
+        table,
+        member,
+        () ->
+            new Rounds(
+                    previous == null
+                        ? member.withIncreasingNumber()
+                        : member.withPredecessor(previous),
+                    checkInput)
+                .runRounds());
   }
 
-  private Committed runRounds(
-      GroupedBatch member, @Nullable PreviousBatch previous, Runnable checkInput) {
-    GroupedBatch ordered =
-        previous == null ? member.withIncreasingNumber() : member.withPredecessor(previous);
-    Duration longestRound = Duration.ZERO;
-    int conflictCount = 0;
-    while (true) {
-      Stopwatch stopwatch = Stopwatch.createStarted();
-      GroupEdits edits = runRound();
-      longestRound = Comparators.max(longestRound, stopwatch.elapsed());
-      contention.recordRound(stopwatch.elapsed());
+  private final class Rounds extends BlockingJob<Committed> {
+    private final GroupedBatch member;
+    private final Runnable checkInput;
+    private GroupEdits edits = GroupEdits.NONE;
+
+    Rounds(GroupedBatch member, Runnable checkInput) {
+      super(transaction);
+      this.member = member;
+      this.checkInput = checkInput;
+    }
+
+    /** A round runs whole shards again, so it may need more than the default exclusive time. */
+    Committed runRounds() {
+      redoBacklog();
+      CommitPolicy.Size size =
+          CommitPolicy.Size.classifyCommit(
+              /* isCompaction= */ false, edits.removed().size(), edits.added());
+      return commitWithRetries(
+          CommitPolicy.createDefault(size).withMaxExclusive(TableService.MAX_RESERVATION));
+    }
+
+    @Override
+    protected RoundSize collectBacklog() {
+      List<Change> changes = transaction.advanceReadVersion();
+      checkInput.run();
+      return changes.isEmpty() ? RoundSize.EMPTY : RoundSize.SMALL;
+    }
+
+    @Override
+    protected void redoBacklog() {
+      transaction.cancelRemovals(edits.removed());
+      transaction.cancelAdditions(edits.added());
+      edits = applyShards();
       transaction.removeFiles(edits.removed());
       transaction.addFiles(edits.added());
-      try {
-        return contention.commitInTurn(() -> sendCommit(ordered));
-      } catch (CommitConflictException conflict) {
-        boolean isQueued = contention.isQueued();
-        if (!isQueued && ++conflictCount == MAX_ROUND_COUNT) {
-          throw conflict;
-        }
-        transaction.cancelRemovals(edits.removed());
-        transaction.cancelAdditions(edits.added());
-        contention.requestTurn();
-        if (!isQueued && conflictCount > 1) {
-          reserveKeys(longestRound);
-        }
-        transaction.advanceReadVersion();
-        checkInput.run();
-      }
+    }
+
+    @Override
+    protected Committed commitTransaction() {
+      return ShardedCommit.this.sendCommit(member);
+    }
+
+    @Override
+    protected String getSubject() {
+      return "The upserts";
+    }
+
+    @Override
+    protected String describeRemedy() {
+      return "Send smaller batches, or give the job more cores.";
     }
   }
 
@@ -178,21 +199,12 @@ public final class ShardedCommit {
     }
   }
 
-  private void reserveKeys(Duration roundDuration) {
-    Duration duration =
-        Comparators.min(
-            Comparators.max(MIN_RESERVATION, roundDuration.multipliedBy(RESERVED_ROUND_COUNT)),
-            TableService.MAX_RESERVATION);
-    transaction.reserveRows(readPredicate, duration);
-  }
-
-  private GroupEdits runRound() {
+  private GroupEdits applyShards() {
     TableDefinition definition = selectKey.apply(transaction.getDefinition());
     if (!definition.equals(appliedDefinition)) {
       predicates = shards.runTasks(shardIndexes, shard -> shard.computePredicate(definition));
       readPredicate =
           PredicateWidening.coverPredicate(Predicates.or(predicates), definition.getSchema());
-      contention.setPredicate(readPredicate);
       outputs.clear();
       appliedDefinition = definition;
     }

@@ -13,8 +13,6 @@ import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.JobResult;
-import io.tablelog.jobs.rewrite.ContendedCommit;
-import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.WorkingMemory;
@@ -22,7 +20,6 @@ import io.tablelog.parquet.write.TableWriter;
 import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.sequencer.index.IndexMemory;
 import io.tablelog.sequencer.index.KeyIndex;
-import io.tablelog.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,8 +104,7 @@ final class DelayedGroupTest {
   }
 
   @Test
-  void addsTheBatchesThatArrivedWhileAGroupWaitedBesideConstantWriters()
-      throws InterruptedException {
+  void addsTheBatchesThatArrivedWhileAGroupWaitedBesideConstantWriters() {
     try (Sequencer sequencer = createSequencer(reserved)) {
       // After these interleaved writes, the sequencer prepares no group ahead.
       for (int batchNumber = 1; batchNumber <= 4; batchNumber++) {
@@ -127,10 +123,6 @@ final class DelayedGroupTest {
         // The first group gives up its memory only after it has waited for a second.
         groupMemory.allocateBytes(groupMemory.getByteCount()).close();
         commitConflictingBatch(holder, 1);
-        // The group takes a turn behind nextHolder, and so gets no hold at this conflict.
-        while (countReservations() < 2) {
-          Thread.sleep(10);
-        }
       }
 
       assertThat(second.join().version()).isEqualTo(first.join().version());
@@ -168,36 +160,12 @@ final class DelayedGroupTest {
     assertThat(store.uploadedKeys).hasSizeLessThan(10);
   }
 
-  /** The statement's turn lasts for two minutes, and the group waits for it without a conflict. */
-  @Test
-  void commitsAGroupDuringTheTurnOfAStatementWithShortRounds() {
-    try (Sequencer sequencer = createSequencer(reserved);
-        Transaction statement = reserved.beginTransaction()) {
-      submitBatch(sequencer, 1, 1).join();
-      takeStatementTurn(statement, Duration.ofMillis(100));
-
-      assertThat(submitBatch(sequencer, 1, 2)).succeedsWithin(TIMEOUT);
-    }
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void commitsAGroupBeforeAHundredLaterAppendsDuringTheTurnOfAStatementWithShortRounds(
+  void commitsAGroupBeforeAHundredLaterAppendsDuringTheBulkPhaseOfAStatement(
       boolean appendsConflict) {
-    assertThat(countOvertakingVersions(Duration.ofMillis(100), appendsConflict))
+    assertThat(countOvertakingVersions(appendsConflict))
         .isBetween(1L, MAX_OVERTAKING_VERSION_COUNT - 1L);
-  }
-
-  @Test
-  void commitsAGroupBeforeAHundredLaterAppendsDuringTheTurnOfAStatementWithLongRounds()
-      throws Exception {
-    long versionCount =
-        countOvertakingVersions(Duration.ofSeconds(20), /* appendsConflict= */ false);
-
-    KnownBugs.expectFailure(
-        "upsert-starvation",
-        "to be less than",
-        () -> assertThat(versionCount).isLessThan(MAX_OVERTAKING_VERSION_COUNT));
   }
 
   @Test
@@ -223,18 +191,15 @@ final class DelayedGroupTest {
 
   /** The group's first request after its wait has an unknown outcome, and is sent again. */
   @Test
-  void keepsAnOverdueGroupBehindTheTurnOfAStatementWithLongRounds() throws InterruptedException {
+  void sendsAGroupAgainAfterAnExclusivePhase() {
     try (Sequencer sequencer = createSequencer(reserved)) {
       submitBatch(sequencer, 1, 1).join();
       CompletableFuture<JobResult> replacement;
       try (Transaction statement = reserved.beginTransaction()) {
-        takeStatementTurn(statement, Duration.ofSeconds(20));
+        statement.getAsync().getLock().acquireExclusive(Duration.ofMinutes(2)).join();
 
-        replacement = submitBatch(sequencer, 1, 2);
-        // Without a conflict, the group takes a turn only when it is overdue.
-        while (!replacement.isDone() && countReservations() < 2) {
-          Thread.sleep(10);
-        }
+        replacement = store.pauseAtUpload(() -> submitBatch(sequencer, 1, 2));
+        store.resumeUploads();
         store.failingLogText.set("writer");
         commitConflictingBatch(statement, 1);
       }
@@ -247,16 +212,22 @@ final class DelayedGroupTest {
   }
 
   /**
-   * Returns how many appends precede a group that is submitted during a statement's turn. The turn
-   * ends only after the group or {@link #MAX_OVERTAKING_VERSION_COUNT} appends have committed. Each
-   * interval starts after the previous append, so a slow machine delays the appends too.
+   * Returns how many appends precede a group that is submitted during a statement's bulk phase.
+   * That ends only after the group or {@link #MAX_OVERTAKING_VERSION_COUNT} appends have committed.
+   * Each interval starts after the previous append, so a slow machine delays the appends too.
    */
-  private long countOvertakingVersions(Duration roundDuration, boolean appendsConflict) {
+  private long countOvertakingVersions(boolean appendsConflict) {
     try (Sequencer sequencer = createSequencer(reserved)) {
       long startVersion = submitBatch(sequencer, 1, 1).join().version();
       CompletableFuture<JobResult> replacement;
       try (Transaction statement = reserved.beginTransaction()) {
-        takeStatementTurn(statement, roundDuration);
+        // Rounds of 20 s do not fit in an exclusive phase.
+        statement
+            .getAsync()
+            .getLock()
+            .acquireForRerun(
+                Duration.ofSeconds(20), Duration.ofSeconds(10), /* admitsAppends= */ true)
+            .join();
 
         replacement = store.pauseAtUpload(() -> submitBatch(sequencer, 1, 2));
         commitAppend(0, /* conflicts= */ false);
@@ -267,7 +238,7 @@ final class DelayedGroupTest {
           commitAppend(batchNumber, appendsConflict);
         }
 
-        assertThat(statement.getAsync().getRemainingTurnTime()).isPositive();
+        assertThat(statement.getAsync().getLock().isEnqueued()).isTrue();
       }
 
       assertThat(replacement).succeedsWithin(TIMEOUT);
@@ -301,19 +272,6 @@ final class DelayedGroupTest {
       }
       append.commitBatch(BatchId.of("stream", batchNumber));
     }
-  }
-
-  private static void takeStatementTurn(Transaction statement, Duration roundDuration) {
-    ContendedCommit contention =
-        ContendedCommit.createForStatement(
-            statement, RedoPolicy.DEFAULT.withReservation(Duration.ofMinutes(2)));
-    contention.delayGroups();
-    contention.recordRound(roundDuration);
-    assertThat(contention.requestTurn()).isTrue();
-  }
-
-  private int countReservations() {
-    return reserved.getLeases().stream().mapToInt(lease -> lease.reservations().size()).sum();
   }
 
   private void commitConflictingBatch(Transaction holder, int changeCount) {

@@ -509,15 +509,16 @@ final class SequencerTest {
   }
 
   @Test
-  void passesTurnAmongStatements() {
+  void passesTheBulkPhaseOfAStatement() {
     createTable(null);
     commitChange(addUpsert(1, "a"));
 
     try (Transaction statement = table.beginTransaction()) {
       statement
           .getAsync()
-          .reserveRewrites(
-              Predicates.alwaysTrue(), TableService.MAX_RESERVATION, /* delaysGroups= */ false)
+          .getLock()
+          .acquireForRerun(
+              TableService.MAX_RESERVATION, Duration.ofSeconds(1), /* admitsAppends= */ true)
           .join();
       commitChange(addUpsert(1, "b"));
       commitChange(addUpsert(2, "b"));
@@ -526,7 +527,7 @@ final class SequencerTest {
       assertThat(table.getSnapshot().getFileCount()).isOne();
       assertThat(table.getLeases().stream().flatMap(lease -> lease.reservations().stream()))
           .singleElement()
-          .matches(turn -> turn.endTime().isAfter(table.getClock().instant()));
+          .matches(lock -> lock.endTime().isAfter(table.getClock().instant()));
     }
   }
 

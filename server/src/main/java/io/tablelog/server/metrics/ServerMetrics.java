@@ -15,6 +15,7 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.lock.LockListener;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.Refusal;
@@ -37,7 +38,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One server's metrics. Only tables that exist become label values. Thread-safe. */
-public final class ServerMetrics {
+public final class ServerMetrics implements LockListener {
   private static final Logger LOG = LoggerFactory.getLogger(ServerMetrics.class);
   private static final String TABLE_LABEL = "table";
 
@@ -91,18 +92,25 @@ public final class ServerMetrics {
   private final Histogram holdDurations =
       Histogram.builder()
           .name("tablelog_hold_duration_seconds")
-          .help("The time from a hold's grant to the acknowledgement of its end, or to its expiry.")
+          .help("The time for which a lock was exclusive.")
           .labelNames("outcome")
           .withoutExemplars()
           .classicOnly()
           .classicLinearUpperBounds(0.025, 0.025, 24)
           .register(registry);
-  private final HoldTimer holdTimer;
+  private final Histogram lockWaits =
+      Histogram.builder()
+          .name("tablelog_lock_wait_seconds")
+          .help("The time for which a lock waited for a phase, or a commit for a lock.")
+          .labelNames("kind")
+          .withoutExemplars()
+          .classicOnly()
+          .classicUpperBounds(0.001, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10, 30, 120)
+          .register(registry);
   private final RecentRefusals refusals;
 
   public ServerMetrics(Scheduler scheduler) {
     this.scheduler = scheduler;
-    this.holdTimer = new HoldTimer(scheduler, this::recordHold);
     this.refusals = new RecentRefusals(scheduler::getWallTime);
     JvmMemoryMetrics.builder().register(registry);
     JvmGarbageCollectorMetrics.builder().register(registry);
@@ -189,17 +197,23 @@ public final class ServerMetrics {
 
   /** Records the answer to a request that commits any record. */
   public void recordCommit(CommitRequest request, CommitResponse response, long latencyNanos) {
-    holdTimer.recordResponse(request, response);
     if (request.getRecord().hasEntry()) {
       recordEntry(request.getTable(), request.getRecord().getEntry(), response, latencyNanos);
     }
   }
 
-  private void recordHold(String table, HoldTimer.Outcome outcome, Duration duration) {
+  @Override
+  public void recordWait(String table, WaitKind kind, Duration duration) {
+    lockWaits.labelValues(Ascii.toLowerCase(kind.name())).observe(duration.toNanos() / 1e9);
+  }
+
+  @Override
+  public void recordExclusivePhase(String table, long leaseId, Outcome outcome, Duration duration) {
     String label = Ascii.toLowerCase(outcome.name());
     holdDurations.labelValues(label).observe(duration.toNanos() / 1e9);
     LOG.atInfo()
         .addKeyValue(TABLE_LABEL, table)
+        .addKeyValue("lease_id", leaseId)
         .addKeyValue("outcome", label)
         .addKeyValue("duration_ms", duration.toMillis())
         .log("A hold ended");
@@ -222,8 +236,7 @@ public final class ServerMetrics {
         switch (response.getOutcomeCase()) {
           case ACCEPTED -> response.getAccepted().getDuplicate() ? "duplicate" : "committed";
           case REFUSAL -> Ascii.toLowerCase(refusal.getReason().name());
-          case RETRY_AFTER_MS, MISSING_KEY, STORE_PROOF -> "delayed";
-          case PREVIEW -> "previewed";
+          case RETRY_AFTER_MS, LOCK, MISSING_KEY, STORE_PROOF -> "delayed";
           case REDIRECT_ADDRESS, OUTCOME_NOT_SET -> "redirected";
         };
     commits.labelValues(table, outcome).inc();

@@ -125,7 +125,11 @@ final class Operations {
                     .thenCompose(unused -> table.client.node().completeAfter(runTime))
                     .thenCompose(unused -> runSometimes(job::advanceReadVersion))
                     .thenCompose(unused -> runSometimes(job.transaction::checkConflicts))
-                    .thenCompose(unused -> job.commitBatch(batch, loop.random.nextInt(3)))
+                    .thenCompose(
+                        unused ->
+                            loop.drawChance(0.3)
+                                ? new DrivenRewrite(job, batch).commitRewrite()
+                                : job.commitBatch(batch, loop.random.nextInt(3)))
                     .whenComplete(
                         (committed, failure) ->
                             Futures.observeOutcome(
@@ -136,7 +140,7 @@ final class Operations {
     transaction.requestHold(loop.drawChance(0.5) ? Duration.ofSeconds(5) : Duration.ZERO);
     transaction.setPreviewListener(files -> {});
     if (plan.isCompaction() && !cluster.model.listMembers(table.incarnation).isEmpty()) {
-      transaction.setHoldPredicate(plan.filter().predicate());
+      transaction.setLockPredicate(plan.filter().predicate());
     }
     // A hold delays no schema change, and the job asserts that it has no conflict during one.
     transaction.setDefinitionCheck(DefinitionCheck.NONE);

@@ -10,8 +10,9 @@ import java.util.stream.LongStream;
 
 /**
  * Runs a range of seeds on all cores. Arguments: the first seed and the number of seeds. The system
- * property {@code simulation.overload} selects {@link OverloadSimulation}, and {@code
- * simulation.groups} adds streams and sequencers.
+ * property {@code simulation.overload} selects {@link OverloadSimulation}, {@code
+ * simulation.liveness} selects {@link LivenessSimulation}, and {@code simulation.groups} adds
+ * streams and sequencers.
  */
 public final class SimulationRunner {
   private static final int REPORTED_FAILURE_COUNT = 15;
@@ -64,6 +65,9 @@ public final class SimulationRunner {
       return new OverloadSimulation(seed, /* resetsConnections= */ seed % 2 == 0)
           .runSimulation()
           .cluster;
+    }
+    if (Boolean.getBoolean("simulation.liveness")) {
+      return new LivenessSimulation(seed).runSimulation().cluster;
     }
     Simulation simulation =
         new Simulation(seed, Boolean.getBoolean("simulation.groups")).runSimulation();

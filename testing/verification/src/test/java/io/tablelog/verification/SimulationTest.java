@@ -71,6 +71,16 @@ class SimulationTest {
   }
 
   @Test
+  void starvesNoWriter() {
+    assertThatCode(
+            () ->
+                LongStream.range(0, 24)
+                    .parallel()
+                    .forEach(seed -> new LivenessSimulation(seed).runSimulation()))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
   void keepsItsThroughputUnderOverload() {
     for (boolean resetsConnections : List.of(false, true)) {
       LongStream.range(0, 8)

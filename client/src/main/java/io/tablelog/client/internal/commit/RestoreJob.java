@@ -6,18 +6,16 @@ import com.google.common.collect.Maps;
 import io.tablelog.client.AsyncTransaction;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Change;
-import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Committed;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.internal.session.ChangeReader;
 import io.tablelog.client.internal.session.TableSession;
+import io.tablelog.core.driver.CommitPolicy;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.Schema;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,13 +23,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Commits the difference between the head and a retained version. */
-public final class RestoreJob {
+public final class RestoreJob extends TransactionJob<Committed> {
   public static final String OPERATION = "restore";
-
-  private static final int MAX_ATTEMPT_COUNT = 20;
-  private static final Duration RESERVATION_DURATION = Duration.ofSeconds(10);
 
   /** Reading one entry from the log costs about as much as scanning this many files. */
   private static final int FILES_PER_ENTRY = 100;
@@ -39,23 +35,35 @@ public final class RestoreJob {
   private final TableSession session;
   private final AsyncTransaction transaction;
   private final Snapshot target;
+  private final BatchId batch;
   private final Set<DataFile> additions = new LinkedHashSet<>();
   private final Set<DataFile> removals = new LinkedHashSet<>();
 
   /** The target's own descriptions of removed files. A restore may have renumbered them since. */
   private final Map<DataFile, DataFile> targetDescriptions = new HashMap<>();
 
-  public RestoreJob(TableSession session, AsyncTransaction transaction, Snapshot target) {
+  public RestoreJob(
+      TableSession session, AsyncTransaction transaction, Snapshot target, BatchId batch) {
+    super(transaction);
+    this.batch = batch;
     this.session = session;
     this.transaction = transaction;
     this.target = target;
   }
 
-  public CompletableFuture<Committed> commitRestore(BatchId batch) {
+  public CompletableFuture<Committed> commitRestore() {
     transaction.setOperation(OPERATION);
     transaction.setRestoredVersion(target.getVersion());
     transaction.recordRead(Predicates.alwaysTrue());
-    return computeDifference().thenCompose(unused -> attemptCommit(batch, 1));
+    return computeDifference()
+        .thenCompose(
+            unused ->
+                driveJob(
+                    CommitPolicy.createDefault(
+                        CommitPolicy.Size.classifyCommit(
+                            /* isCompaction= */ false, removals.size(), additions)),
+                    session.getScheduler().getUrgentExecutor(),
+                    /* startsExclusively= */ false));
   }
 
   private CompletableFuture<Void> computeDifference() {
@@ -93,27 +101,41 @@ public final class RestoreJob {
     }
   }
 
-  private CompletableFuture<Committed> attemptCommit(BatchId batch, int attemptCount) {
-
+  @Override
+  protected CompletableFuture<@Nullable Committed> sendCommit() {
     checkColumns();
     transaction.addRestoredFiles(listAdditions());
     transaction.removeFiles(removals);
-    return Futures.recoverFailure(
-        transaction.commitBatch(batch),
-        CommitConflictException.class,
-        conflict -> {
-          if (attemptCount == MAX_ATTEMPT_COUNT) {
-            throw conflict;
-          }
-          transaction.cancelAdditions(additions);
-          transaction.cancelRemovals(removals);
-          // Catching up first keeps the reservation short.
-          return catchUp()
-              .thenCompose(
-                  unused -> transaction.reserveRows(Predicates.alwaysTrue(), RESERVATION_DURATION))
-              .thenCompose(unused -> catchUp())
-              .thenCompose(unused -> attemptCommit(batch, attemptCount + 1));
-        });
+    return transaction.commitBatch(batch).thenApply(committed -> committed);
+  }
+
+  @Override
+  public CompletableFuture<RoundSize> advanceReadVersion() {
+    transaction.cancelAdditions(additions);
+    transaction.cancelRemovals(removals);
+    return transaction
+        .advanceReadVersion()
+        .thenApply(
+            changes -> {
+              changes.forEach(this::undoChange);
+              return changes.isEmpty() ? RoundSize.EMPTY : RoundSize.SMALL;
+            });
+  }
+
+  /** The advance has already updated the difference. */
+  @Override
+  public CompletableFuture<Void> runRound() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  protected String getSubject() {
+    return "The restore";
+  }
+
+  @Override
+  protected String describeRemedy() {
+    return "Stop them, and restore again.";
   }
 
   /** A file that only gets an earlier vector keeps the row ids that it has in the head. */
@@ -142,11 +164,5 @@ public final class RestoreJob {
           session.getName(),
           field.name());
     }
-  }
-
-  private CompletableFuture<Void> catchUp() {
-    return transaction
-        .advanceReadVersion()
-        .thenAccept(changes -> changes.forEach(this::undoChange));
   }
 }

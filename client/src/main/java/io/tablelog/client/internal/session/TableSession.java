@@ -291,18 +291,12 @@ public final class TableSession {
       CommitRequest request, Consumer<List<DataFile>> previewListener) {
     return service
         .submitCommit(request)
-        .thenCompose(
+        .thenApply(
             response -> {
               if (!response.getUpcomingFiles().isEmpty()) {
                 previewListener.accept(FileList.fromBytes(response.getUpcomingFiles()));
               }
-              if (!response.hasPreview()) {
-                return completedFuture(response);
-              }
-              previewListener.accept(FileList.fromBytes(response.getPreview()));
-              CommitRequest.Builder repeated = request.toBuilder();
-              repeated.getHoldBuilder().clearAcceptsPreview();
-              return service.submitCommit(repeated.build());
+              return response;
             });
   }
 

@@ -5,14 +5,15 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.tablelog.client.Change;
-import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Transaction;
+import io.tablelog.core.driver.CommitPolicy;
 import io.tablelog.core.expression.PartitionPredicates;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.jobs.FileGroups;
 import io.tablelog.jobs.markers.MarkerExpiry;
+import io.tablelog.jobs.rewrite.BlockingJob;
 import io.tablelog.parquet.copy.FileCopy;
 import io.tablelog.parquet.copy.RowPermutation;
 import io.tablelog.parquet.deletion.DeletedPositions;
@@ -37,7 +38,7 @@ import org.roaringbitmap.RoaringBitmap;
  * Commits the copies of one compaction transaction. Rows that other jobs have deleted from the
  * inputs meanwhile are deleted from the outputs too, by deletion vectors.
  */
-final class CompactionCommit {
+final class CompactionCommit extends BlockingJob<CompactionCommit.Result> {
   /** A larger compaction reads the row ids of its sorted outputs for each attempt. */
   private static final long MAX_PERMUTED_ROW_COUNT =
       Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8 / RowPermutation.PEAK_ROW_BYTE_COUNT);
@@ -49,6 +50,12 @@ final class CompactionCommit {
   private final MarkerExpiry markerExpiry;
   private final IdentityHashMap<FileCopy, OutputMasks> masksByCopy = new IdentityHashMap<>();
   private final Map<String, List<DeletedPositions>> knownVectorsByPath = new HashMap<>();
+  private List<FileCopy> copies = List.of();
+  private List<Group> groups = List.of();
+  private MarkerExpiry.Edits edits = new MarkerExpiry.Edits(List.of(), List.of());
+
+  /** Whether the commit has met a group of upserts, and so will need several rounds. */
+  private boolean hasMetGroup;
 
   /**
    * A copy as of the transaction's read version.
@@ -75,6 +82,7 @@ final class CompactionCommit {
    */
   CompactionCommit(
       Transaction transaction, ObjectStore store, FileStores fileStores, Instant readTime) {
+    super(transaction);
     this.transaction = transaction;
     this.store = store;
     this.reader = new TableReader(transaction.getDefinition(), store, fileStores);
@@ -82,42 +90,79 @@ final class CompactionCommit {
     this.markerExpiry = new MarkerExpiry(transaction, store, reader, readTime);
   }
 
-  Result commitCopies(List<FileCopy> copies) {
-    List<Group> groups =
-        copies.stream().map(copy -> new Group(copy, copy.inputs(), copy.outputs())).toList();
-    CommitTurn turn = new CommitTurn(transaction);
-    while (!groups.isEmpty()) {
-      MarkerExpiry.Edits edits =
+  Result commitCopies(List<FileCopy> committedCopies) {
+    copies = committedCopies;
+    setGroups(copies.stream().map(copy -> new Group(copy, copy.inputs(), copy.outputs())).toList());
+    if (groups.isEmpty()) {
+      return abandonCopies();
+    }
+    transaction.getAsync().setLockPredicate(matchPartitions(groups));
+    CommitPolicy.Size size =
+        CommitPolicy.Size.classifyCommit(
+            /* isCompaction= */ true, edits.removed().size(), edits.added());
+    return commitWithRetries(CommitPolicy.createDefault(size).withAdmittedAppends(true));
+  }
+
+  @Override
+  protected Result commitTransaction() {
+    long version = transaction.commitWithoutBatchId().version();
+    return new Result(
+        OptionalLong.of(version),
+        edits.removed(),
+        edits.added(),
+        listAbandonedCopies(copies, groups));
+  }
+
+  @Override
+  protected RoundSize collectBacklog() {
+    List<Change> changes = transaction.advanceReadVersion();
+    if (!reader.getDefinition().getSchema().equals(transaction.getDefinition().getSchema())) {
+      finishJob(abandonCopies());
+    }
+    hasMetGroup |= changes.stream().anyMatch(change -> !change.entry().members().isEmpty());
+    return changes.isEmpty()
+        ? RoundSize.EMPTY
+        : changes.stream().anyMatch(BlockingJob::isLargeCommit) ? RoundSize.LARGE : RoundSize.SMALL;
+  }
+
+  @Override
+  protected void redoBacklog() {
+    if (hasMetGroup
+        && copies.stream().filter(FileCopy::isSorted).mapToLong(FileCopy::getRowCount).sum()
+            <= MAX_PERMUTED_ROW_COUNT) {
+      groups.forEach(group -> getMasks(group.copy()).loadPermutation());
+    }
+    setGroups(updateGroups(groups));
+    if (groups.isEmpty()) {
+      finishJob(abandonCopies());
+    }
+  }
+
+  @Override
+  protected String getSubject() {
+    return "The compaction";
+  }
+
+  @Override
+  protected String describeRemedy() {
+    return "Give it more cores, or compact fewer partitions at once.";
+  }
+
+  private void setGroups(List<Group> next) {
+    transaction.cancelRemovals(edits.removed());
+    transaction.cancelAdditions(edits.added());
+    groups = next;
+    if (!groups.isEmpty()) {
+      edits =
           markerExpiry.addBound(
               groups.stream().flatMap(group -> group.inputs().stream()).toList(),
               groups.stream().flatMap(group -> group.outputs().stream()).toList());
-      List<DataFile> inputs = edits.removed();
-      List<DataFile> outputs = edits.added();
-      transaction.removeFiles(inputs);
-      transaction.addFiles(outputs);
-      try {
-        long version = turn.commitTransaction(matchPartitions(groups));
-        return new Result(
-            OptionalLong.of(version), inputs, outputs, listAbandonedCopies(copies, groups));
-      } catch (CommitConflictException e) {
-        List<Change> changes = transaction.advanceReadVersion();
-        if (changes.isEmpty()) {
-          throw e;
-        }
-        turn.recordChanges(changes);
-        transaction.cancelRemovals(inputs);
-        transaction.cancelAdditions(outputs);
-        if (!reader.getDefinition().getSchema().equals(transaction.getDefinition().getSchema())) {
-          break;
-        }
-        if (turn.usesHolds()
-            && copies.stream().filter(FileCopy::isSorted).mapToLong(FileCopy::getRowCount).sum()
-                <= MAX_PERMUTED_ROW_COUNT) {
-          groups.forEach(group -> getMasks(group.copy()).loadPermutation());
-        }
-        groups = updateGroups(groups);
-      }
+      transaction.removeFiles(edits.removed());
+      transaction.addFiles(edits.added());
     }
+  }
+
+  private Result abandonCopies() {
     return new Result(OptionalLong.empty(), List.of(), List.of(), copies);
   }
 

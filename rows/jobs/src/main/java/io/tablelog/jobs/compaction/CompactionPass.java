@@ -80,6 +80,7 @@ final class CompactionPass {
                 newFiles == null ? MAX_LEASE_TIMEOUT : NEW_FILES_LEASE_TIMEOUT));
     try {
       transaction.setOperation(operation);
+      var commit = new CompactionCommit(transaction, table.getObjectStore(), fileStores, readTime);
       List<FileGroup> groups = claimGroups(transaction, plannedGroups);
       List<FileCopy> copies =
           groups.isEmpty() ? List.of() : copier.copyReadableFiles(transaction, groups);
@@ -88,7 +89,7 @@ final class CompactionPass {
       LeaseClaims claims = LeaseClaims.readOthers(table, transaction);
       return new CopiedBatch(
           transaction,
-          new CompactionCommit(transaction, table.getObjectStore(), fileStores, readTime),
+          commit,
           deferMatches(
               copies, FileCopy::getPartition, copy -> claims.isOverwritten(copy.getPartition())),
           claims);

@@ -27,7 +27,7 @@ final class StepCommitter {
   /** Bounds the threads and the open leases. With more, a step waits for its commit. */
   private static final int MAX_BACKGROUND_COMMIT_COUNT = 8;
 
-  /** How often a step checks whether its pending commit waits for a reservation. */
+  /** How often a step checks whether its pending commit waits for a lock or a reservation. */
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   private static final ThreadFactory THREAD_FACTORY =
@@ -117,7 +117,8 @@ final class StepCommitter {
   }
 
   private boolean isReserved(CopiedBatch batch) {
-    return batch.listPartitions().stream()
-        .anyMatch(LeaseClaims.readOthers(table, batch.transaction())::isReserved);
+    return batch.transaction().getAsync().getLock().isQueued()
+        || batch.listPartitions().stream()
+            .anyMatch(LeaseClaims.readOthers(table, batch.transaction())::isReserved);
   }
 }

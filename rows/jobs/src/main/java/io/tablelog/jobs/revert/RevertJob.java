@@ -3,7 +3,6 @@ package io.tablelog.jobs.revert;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.tablelog.client.BatchId;
@@ -16,6 +15,7 @@ import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
 import io.tablelog.client.Transaction;
 import io.tablelog.client.internal.catalog.TablePredecessors;
+import io.tablelog.core.driver.CommitPolicy;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
@@ -28,8 +28,7 @@ import io.tablelog.jobs.feed.ChangeSplit;
 import io.tablelog.jobs.feed.ChangeSplitReader;
 import io.tablelog.jobs.feed.ChangeType;
 import io.tablelog.jobs.feed.FeedColumns;
-import io.tablelog.jobs.rewrite.ContendedCommit;
-import io.tablelog.jobs.rewrite.RedoPolicy;
+import io.tablelog.jobs.rewrite.BlockingJob;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.format.RowLineage;
 import io.tablelog.parquet.read.TableReader;
@@ -54,7 +53,6 @@ public final class RevertJob extends TableJob {
   static final String WRITER_ID = "tablelog.revert";
 
   private static final String OPERATION = "revert";
-  private static final int MAX_ROUND_COUNT = 20;
 
   private final FileStores stores;
   private final WriterOptions options;
@@ -154,7 +152,7 @@ public final class RevertJob extends TableJob {
       // A refusal precedes the pin, which adds a format feature to the table.
       var unusedPositions = findRows(addedRows, version, transaction.getSnapshot().getVersion());
       writeRemovedRows(transaction, reader, splits.stream().filter(ChangeSplit::isBefore).toList());
-      Committed commit = runRounds(transaction, reader, addedRows, batch);
+      Committed commit = new Rounds(transaction, reader, addedRows, batch).runRounds();
       return JobResult.createResult(commit, List.of(), List.of(), 1);
     } catch (ObjectNotFoundException missing) {
       // This throws if the version expired before the pin, or after the lease had closed.
@@ -216,48 +214,74 @@ public final class RevertJob extends TableJob {
    * earlier version, if that must lack one of these rows. Otherwise only a read of the whole table
    * detects the restore, which may bring back the removed rows a second time.
    */
-  private Committed runRounds(
-      Transaction transaction, TableReader reader, AddedRows addedRows, BatchId batch) {
-    boolean readsWholeTable = !addedRows.hasUpdateVersion(version);
-    if (readsWholeTable) {
-      transaction.recordRead(Predicates.alwaysTrue());
+  private final class Rounds extends BlockingJob<Committed> {
+    private final Transaction transaction;
+    private final TableReader reader;
+    private final AddedRows addedRows;
+    private final BatchId batch;
+    private final RowRemovals removals;
+    private long examinedVersion;
+
+    Rounds(Transaction transaction, TableReader reader, AddedRows addedRows, BatchId batch) {
+      super(transaction);
+      this.transaction = transaction;
+      this.reader = reader;
+      this.addedRows = addedRows;
+      this.batch = batch;
+      this.removals = new RowRemovals(table, transaction, reader, options);
+      this.examinedVersion = getReadVersion();
     }
-    RowRemovals removals = new RowRemovals(table, transaction, reader, options);
-    long examinedVersion = transaction.getSnapshot().getVersion();
-    ContendedCommit contention =
-        ContendedCommit.createForStatement(transaction, RedoPolicy.DEFAULT);
-    contention.delayGroups();
-    Stopwatch roundTime = Stopwatch.createStarted();
-    int conflictCount = 0;
-    while (true) {
-      long readVersion = transaction.getSnapshot().getVersion();
-      removals.setPositions(findRows(addedRows, examinedVersion, readVersion));
-      examinedVersion = readVersion;
-      contention.recordRound(roundTime.elapsed());
-      try {
-        return contention.commitInTurn(() -> transaction.commitBatch(batch));
-      } catch (CommitConflictException conflict) {
-        if (!contention.isQueued() && ++conflictCount == MAX_ROUND_COUNT) {
-          throw conflict;
-        }
+
+    Committed runRounds() {
+      boolean readsWholeTable = !addedRows.hasUpdateVersion(version);
+      if (readsWholeTable) {
+        transaction.recordRead(Predicates.alwaysTrue());
       }
-      roundTime.reset().start();
-      // The second round catches up with what the first, long one missed.
-      if (conflictCount > 1 && !contention.isQueued()) {
-        if (readsWholeTable) {
-          transaction.reserveRows(Predicates.alwaysTrue(), RedoPolicy.DEFAULT.reservation());
-        } else {
-          contention.requestTurn();
-        }
-      }
-      var unusedChanges = transaction.advanceReadVersion();
+      transaction.getAsync().setLockPredicate(Predicates.alwaysTrue());
+      redoBacklog();
+      CommitPolicy.Size size =
+          CommitPolicy.Size.classifyCommit(
+              /* isCompaction= */ false, reverted.addedFiles().size(), reverted.removedFiles());
+      return commitWithRetries(
+          CommitPolicy.createDefault(size).withAdmittedAppends(!readsWholeTable));
+    }
+
+    @Override
+    protected RoundSize collectBacklog() {
+      List<Change> changes = transaction.advanceReadVersion();
       Optional<Committed> duplicate = transaction.findDuplicate(batch);
       if (duplicate.isPresent()) {
-        return duplicate.get();
+        finishJob(duplicate.get());
+      } else if (!transaction.getDefinition().equals(reader.getDefinition())) {
+        throw new SchemaChangedException(getReadVersion());
       }
-      if (!transaction.getDefinition().equals(reader.getDefinition())) {
-        throw new SchemaChangedException(transaction.getSnapshot().getVersion());
-      }
+      // A restore is not among the changes if it leaves the removed files alone.
+      return getReadVersion() == examinedVersion
+          ? RoundSize.EMPTY
+          : changes.stream().anyMatch(BlockingJob::isLargeCommit)
+              ? RoundSize.LARGE
+              : RoundSize.SMALL;
+    }
+
+    @Override
+    protected void redoBacklog() {
+      removals.setPositions(findRows(addedRows, examinedVersion, getReadVersion()));
+      examinedVersion = getReadVersion();
+    }
+
+    @Override
+    protected Committed commitTransaction() {
+      return transaction.commitBatch(batch);
+    }
+
+    @Override
+    protected String getSubject() {
+      return "The revert";
+    }
+
+    @Override
+    protected String describeRemedy() {
+      return "Stop them, or give the revert more cores.";
     }
   }
 

@@ -2,6 +2,7 @@ package io.tablelog.jobs.rewrite;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tablelog.core.driver.CommitPolicy;
 import io.tablelog.core.service.TableService;
 import java.io.Serializable;
 import java.time.Duration;
@@ -13,8 +14,9 @@ import java.time.Duration;
  * @param maxRoundCount the number of rounds after which a conflict is thrown
  */
 public record RedoPolicy(Duration reservation, int maxRoundCount) implements Serializable {
-  /** A delay starts at a fraction of a second, and approaches this limit only if that fails. */
-  public static final RedoPolicy DEFAULT = new RedoPolicy(Duration.ofSeconds(10), 1000);
+  /** A delay ends with the commit, usually after a fraction of a second. */
+  public static final RedoPolicy DEFAULT =
+      new RedoPolicy(CommitPolicy.DEFAULT_MAX_EXCLUSIVE, CommitPolicy.DEFAULT_MAX_ROUND_COUNT);
 
   public RedoPolicy {
     checkArgument(!reservation.isNegative(), "reservation=%s is negative", reservation);

@@ -6,6 +6,8 @@ import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.LogRecord;
+import io.tablelog.core.lock.LockListener;
+import io.tablelog.core.lock.LockQueue;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.InboxRequest;
 import io.tablelog.core.runtime.Scheduler;
@@ -51,7 +53,7 @@ class RoundTest {
             engine.confirmHead().join(),
             0,
             new BatchTracker(),
-            new Reservations(scheduler, /* logsAllHolds= */ true),
+            new LockQueue("t", scheduler, /* logsAllLocks= */ true, LockListener.NONE).getDelays(),
             engine.getLog());
 
     assertThat(round.decideCommit(first)).isInstanceOf(Decision.AcceptedControlRecord.class);

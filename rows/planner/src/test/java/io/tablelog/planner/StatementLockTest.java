@@ -22,12 +22,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-class WriterDelaysTest {
+class StatementLockTest {
   private static final List<Row> ROWS = List.of(new Row(1L, 0, 1L));
   private static final Merge MERGE = Merge.createUpsert(ROWS);
 
   @Test
-  void runsFewRoundsWhileAnotherStatementHasItsTurn() {
+  void runsFewRoundsWhileAReservationDelaysIt() {
     try (TestTable table = new TestTable(true, true);
         Transaction earlier = table.getTable().beginTransaction()) {
       table.appendRows(ROWS);
