@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import io.tablelog.client.internal.Internal;
+import io.tablelog.client.internal.catalog.ReplacingRestore;
 import io.tablelog.client.internal.commit.DefinitionChecks;
 import io.tablelog.client.internal.commit.FilePresence;
 import io.tablelog.client.internal.commit.FormatUpgrade;
@@ -13,6 +14,7 @@ import io.tablelog.client.internal.commit.PendingCommit;
 import io.tablelog.client.internal.commit.RestoreJob;
 import io.tablelog.client.internal.session.BatchHistory;
 import io.tablelog.client.internal.session.ChangeReader;
+import io.tablelog.client.internal.session.EarlierIncarnations;
 import io.tablelog.client.internal.session.RestoreHistory;
 import io.tablelog.client.internal.session.TableSession;
 import io.tablelog.client.internal.support.ExternalStores;
@@ -136,13 +138,17 @@ public final class AsyncTable {
   }
 
   public CompletableFuture<Snapshot> getSnapshotAt(long version) {
-    return Futures.callOperation(() -> session.readSnapshot(selectVersion(version)));
+    return Futures.callOperation(() -> readSnapshot(selectVersion(version)));
   }
 
   public CompletableFuture<Snapshot> getSnapshotAt(Instant time) {
     return Futures.callOperation(
-        () ->
-            session.readSnapshot(ReadRequest.newBuilder().setTimestampMs(toSaturatedMillis(time))));
+        () -> readSnapshot(ReadRequest.newBuilder().setTimestampMs(toSaturatedMillis(time))));
+  }
+
+  private CompletableFuture<Snapshot> readSnapshot(ReadRequest.Builder selector) {
+    return new EarlierIncarnations(this)
+        .readVersion(selector, handle -> handle.session.readSnapshot(selector.clone()));
   }
 
   private static long toSaturatedMillis(Instant time) {
@@ -165,7 +171,15 @@ public final class AsyncTable {
   /** Like the other form, but the files also have {@code statistics}. */
   public CompletableFuture<ScanPlan> planScanAt(
       Predicate predicate, long version, StatisticsSelection statistics) {
-    return startPlan(() -> selectVersion(version), predicate, statistics);
+    return version < getIncarnation()
+        ? getSnapshotAt(version)
+            .thenCompose(
+                snapshot ->
+                    snapshot
+                        .withStatistics(statistics)
+                        .scanFilesAsync(predicate)
+                        .thenApply(files -> new ScanPlan(snapshot, files)))
+        : startPlan(() -> selectVersion(version), predicate, statistics);
   }
 
   public CompletableFuture<Append> beginAppend() {
@@ -386,6 +400,9 @@ public final class AsyncTable {
   }
 
   private CompletableFuture<Committed> restoreSnapshot(Snapshot target, BatchId batch) {
+    if (target.getIncarnation() != getIncarnation()) {
+      return new ReplacingRestore(catalog, session, target).commitRestore(batch);
+    }
     return beginTransaction()
         .thenCompose(
             transaction ->

@@ -11,6 +11,7 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.StatisticsSelection;
+import io.tablelog.core.format.BatchScope;
 import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.log.TableFormats;
@@ -92,7 +93,22 @@ public final class Snapshot {
     return description.getIncarnation();
   }
 
-  /** Returns the oldest version that was readable when this snapshot was taken. */
+  /** Returns the version that created the table before all of its replacements and undrops. */
+  public long getFirstIncarnation() {
+    return description.hasBatchScope()
+        ? description.getBatchScope().getFirstIncarnation()
+        : getIncarnation();
+  }
+
+  /** Like {@link #getOldestRetainedVersion}, but may precede a replacement or an undrop. */
+  public long getOldestReadableVersion() {
+    BatchScope scope = description.getBatchScope();
+    return scope.getFirstIncarnation() == scope.getLastIncarnation()
+        ? getOldestRetainedVersion()
+        : Math.max(description.getRetentionVersion(), scope.getFirstIncarnation());
+  }
+
+  /** Returns the oldest version of the incarnation that was readable when this was taken. */
   public long getOldestRetainedVersion() {
     return Math.max(description.getOldestRetainedVersion(), getIncarnation());
   }

@@ -1,6 +1,7 @@
 package io.tablelog.client;
 
 import io.tablelog.client.internal.Internal;
+import io.tablelog.client.internal.session.EarlierIncarnations;
 import io.tablelog.client.internal.session.IncarnationChain;
 import io.tablelog.client.internal.support.Blocking;
 import io.tablelog.core.cleanup.CleanupOptions;
@@ -153,7 +154,8 @@ public final class Table {
   }
 
   /**
-   * Returns a retained version.
+   * Returns a retained version. One from before a replacement has unrelated field ids, so read its
+   * files with the snapshot's own definition.
    *
    * @throws VersionUnavailableException if {@code version} is not committed or not retained
    */
@@ -221,6 +223,9 @@ public final class Table {
   /**
    * Commits a new version with the files of the retained {@code version}. The definition and the
    * committed batch ids stay. On a busy table, other writers are delayed briefly.
+   *
+   * <p>A version from before a replacement or an undrop comes back with its definition, in another
+   * replacement. Load the table again afterwards, because this handle then fails as after a drop.
    */
   public Committed restoreVersion(long version, BatchId batch) {
     return Blocking.awaitCommit(table.restoreVersion(version, batch));
@@ -288,6 +293,20 @@ public final class Table {
         afterVersion,
         throughVersion,
         after -> incarnations.readPage(after, throughVersion, AsyncTable::readHistory));
+  }
+
+  /**
+   * Like {@link #readHistory}, but also returns the commits before and of the table's replacements
+   * and undrops, among which time travel and a restore can select.
+   */
+  public Iterable<HistoryEntry> readFullHistory(long afterVersion, long throughVersion) {
+    long startVersion = Math.max(afterVersion, getSnapshot().getFirstIncarnation() - 1);
+    return startVersion >= throughVersion
+        ? List.of()
+        : iterateVersions(
+            startVersion,
+            throughVersion,
+            after -> new EarlierIncarnations(table).readHistory(after, throughVersion));
   }
 
   /**

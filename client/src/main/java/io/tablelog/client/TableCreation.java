@@ -31,7 +31,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Creates a table together with its first files, or replaces a table's definition and rows. Nothing
  * is visible, and nothing is dropped, before the commit. A replacement is a new table: handles of
- * the old one fail as after a drop. It keeps the batch ids of the old one.
+ * the old one fail as after a drop. It keeps the batch ids of the old one, whose retained versions
+ * can be read and restored.
  *
  * <p>The batch id stays committed when the table is later dropped or replaced, so a rerun is a
  * duplicate, and never replaces what others have written since. The commit is refused with {@link

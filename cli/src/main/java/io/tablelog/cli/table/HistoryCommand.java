@@ -61,10 +61,10 @@ public final class HistoryCommand extends TableCommand {
     Snapshot head = table.getSnapshot();
     long throughVersion = Math.min(lastVersion, head.getVersion());
     long afterVersion =
-        Math.max(Objects.requireNonNullElse(firstVersion, 0L), head.getIncarnation()) - 1;
+        Math.max(Objects.requireNonNullElse(firstVersion, 0L), head.getFirstIncarnation()) - 1;
     Iterable<HistoryEntry> commits =
         writerId == null
-            ? readCommits(table, Math.max(afterVersion, throughVersion - limit), throughVersion)
+            ? table.readFullHistory(Math.max(afterVersion, throughVersion - limit), throughVersion)
             : findWriterCommits(table, writerId, afterVersion, throughVersion);
     printItems(
         Iterators.transform(commits.iterator(), CommitView::describeEntry),
@@ -85,7 +85,7 @@ public final class HistoryCommand extends TableCommand {
       long startVersion = Math.max(afterVersion, endVersion - rangeSize);
       commits.addAll(
           0,
-          Streams.stream(table.readHistory(startVersion, endVersion))
+          Streams.stream(table.readFullHistory(startVersion, endVersion))
               .filter(commit -> hasBatchOf(commit, writerId))
               .toList());
       endVersion = startVersion;
@@ -97,12 +97,5 @@ public final class HistoryCommand extends TableCommand {
   private static boolean hasBatchOf(HistoryEntry commit, String writerId) {
     return commit.batch().writerId().equals(writerId)
         || commit.members().stream().anyMatch(member -> member.batch().writerId().equals(writerId));
-  }
-
-  private static Iterable<HistoryEntry> readCommits(
-      Table table, long afterVersion, long throughVersion) {
-    return afterVersion >= throughVersion
-        ? List.of()
-        : table.readHistory(afterVersion, throughVersion);
   }
 }

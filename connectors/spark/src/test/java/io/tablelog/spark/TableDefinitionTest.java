@@ -88,6 +88,32 @@ class TableDefinitionTest extends SparkFixture {
   }
 
   @Test
+  void readsAndRestoresAVersionBeforeAReplacement() {
+    runSql(
+        "CREATE TABLE t PARTITIONED BY (id) AS SELECT id, id * 10 AS amount FROM range(3)",
+        "CREATE OR REPLACE TABLE t AS SELECT 'EUR' AS currency, * FROM t WHERE id = 0");
+
+    assertThat(
+            queryRows("SELECT * FROM t VERSION AS OF 2 AS old LEFT JOIN t USING (id) WHERE id < 2"))
+        .containsExactlyInAnyOrder("0,0,EUR,0", "1,10,null,null");
+    assertThatThrownBy(() -> runSql("INSERT INTO t WITH ('read-version' = '2') (id) VALUES (9)"))
+        .hasStackTraceContaining("CommitConflictException");
+    assertThatThrownBy(
+            () ->
+                queryRows(
+                    "SELECT * FROM t WITH ('readChangeFeed' = 'true', 'startingVersion' = '0', 'endingVersion' = '2')"))
+        .hasMessageContaining("created again");
+    runSql("INSERT INTO t SELECT 'USD', * FROM t VERSION AS OF 2 WHERE id = 2");
+    assertThat(queryRows("TABLE t")).containsExactlyInAnyOrder("EUR,0,0", "USD,2,20");
+
+    long restoreVersion = catalog.loadTable("t").restoreVersion(2).version();
+    runSql("UPDATE t SET amount = 11 WHERE id = 1");
+    assertThat(queryRows("TABLE t")).containsExactlyInAnyOrder("0,0", "1,11", "2,20");
+    assertThat(queryRows("SELECT currency FROM t VERSION AS OF " + (restoreVersion - 3)))
+        .containsExactlyInAnyOrder("EUR", "USD");
+  }
+
+  @Test
   void runsTheOutputOfShowCreateTable() {
     runSql(
         "CREATE TABLE t (id INT NOT NULL COMMENT 'key', p STRING) PARTITIONED BY (p) TBLPROPERTIES ('delta.deletedFileRetentionDuration' = 'interval 30 days')");

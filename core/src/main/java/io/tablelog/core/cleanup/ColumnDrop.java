@@ -59,9 +59,9 @@ public record ColumnDrop(
                                     })))
         .thenApply(
             unused -> {
-              // No entry refers to the alterations before an undrop, so their erasure is due at
-              // once.
-              if (later[0].isUndrop()) {
+              // No entry refers to the alterations of an earlier incarnation, so their erasure is
+              // due at once.
+              if (later[0].hasEarlierFiles()) {
                 drops.addFirst(new ColumnDrop(0, 0, definition, Set.of()));
               }
               return List.copyOf(drops);
@@ -83,7 +83,7 @@ public record ColumnDrop(
   private record Alteration(
       long version,
       long baseVersion,
-      boolean isUndrop,
+      boolean hasEarlierFiles,
       long timestampMs,
       TableDefinition definition) {
     Optional<ColumnDrop> findDrop(TableDefinition previous, Set<Integer> laterIds) {
@@ -112,7 +112,7 @@ public record ColumnDrop(
               return new Alteration(
                   version,
                   entry.getAlter().getBaseDefinitionVersion(),
-                  entry.hasUndrop(),
+                  entry.hasUndrop() || entry.hasRestoredTable(),
                   file.body().getTimestampMs(),
                   TableDefinitionCodec.decodeDefinition(
                       entry.hasAlter() ? entry.getAlter().getDefinition() : entry.getCreate()));

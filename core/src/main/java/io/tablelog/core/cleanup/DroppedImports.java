@@ -85,6 +85,7 @@ final class DroppedImports {
         hasMatchingDrop = false;
       } else if (entry.hasCreate()) {
         finishTable();
+        currentLocations.addAll(entry.getRestoredTable().getImportLocationsList());
       } else if (entry.getData().getKind() == DataChange.Kind.IMPORT) {
         currentLocations.add(entry.getData().getImportLocation());
       }

@@ -139,7 +139,7 @@ record DroppedIncarnations(TableEngine engine) {
               InboxSlots.hasOccupiedSlot(engine.getStore()),
               (page, hasRequest) -> hasRequest || !page.objects().isEmpty());
     }
-    // An undrop keeps the files of the incarnations that it continues.
+    // An undrop or a restore keeps the files of the incarnations that it continues.
     long dropVersion =
         header.getOriginalIncarnation() > 0
             ? header.getOriginalIncarnation() - 1

@@ -127,6 +127,7 @@ public final class CompoundCommits {
         wrapEntry(
             data.toBuilder()
                 .clearUndrop()
+                .clearRestoredTable()
                 .setBatch(data.getBatch().toBuilder().setIncarnation(incarnation))));
     return records;
   }
@@ -139,6 +140,7 @@ public final class CompoundCommits {
     return data.toBuilder()
         .clearSourceId()
         .clearMembers()
+        .clearRestoredTable()
         .setBatch(
             BatchKey.newBuilder()
                 .setIncarnation(incarnation)

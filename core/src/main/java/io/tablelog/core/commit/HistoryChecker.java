@@ -92,6 +92,7 @@ public final class HistoryChecker {
   static boolean isNeeded(LoadedCommit commit) {
     return commit.record().hasRetain()
         || commit.record().hasPublishBaseline()
+        || commit.record().getEntry().hasRestoredTable()
         || !commit.readSet().isEmpty();
   }
 
@@ -212,6 +213,9 @@ public final class HistoryChecker {
     if (commit.record().getEntry().hasUndrop()) {
       return checkUndrop(request, commit, state);
     }
+    if (commit.record().getEntry().hasRestoredTable()) {
+      return checkReplacingRestore(request, commit, state);
+    }
     long readVersion = request.getReadVersion();
     if (commit.record().hasFence()) {
       requireCondition(
@@ -253,6 +257,28 @@ public final class HistoryChecker {
                 refusal.isEmpty()
                     ? checkAddedStatistics(request, commit, state).thenApply(unused -> refusal)
                     : completedFuture(refusal));
+  }
+
+  /** Checks that a replacement yields exactly a version of an earlier incarnation. */
+  private CompletableFuture<Optional<Refusal>> checkReplacingRestore(
+      CommitRequest request, LoadedCommit commit, TableState state) {
+    TableHeader head = state.getHeader();
+    Refusal dropped =
+        RecordRules.checkIncarnation(request.getCreation().getReplacedIncarnation(), head);
+    if (dropped != null) {
+      return completedFuture(Optional.of(dropped));
+    }
+    long version = commit.record().getEntry().getData().getRestoredVersion();
+    return refuseIfExpired(
+        version,
+        versions
+            .runAt(
+                version,
+                target -> {
+                  RestoredTables.requireSameTable(request, target.header(), head);
+                  return CompoundCommits.requireComplete(target.header(), state, log);
+                })
+            .thenCompose(unused -> checkRestoredFiles(commit, /* baseDigest= */ 0)));
   }
 
   /** Checks that an undrop yields exactly the last version before the drop. */
@@ -445,11 +471,19 @@ public final class HistoryChecker {
         version,
         state.getHeader().getIncarnation(),
         state.getVersion());
+    return checkRestoredFiles(commit, computeContentDigest(state.getHeader()));
+  }
+
+  /** {@code baseDigest} is the content digest of the files to which the change applies. */
+  private CompletableFuture<Optional<Refusal>> checkRestoredFiles(
+      LoadedCommit commit, long baseDigest) {
+    DataChange change = commit.record().getEntry().getData();
+    long version = change.getRestoredVersion();
     if (commit.damage() != null) {
       return completedFuture(Optional.empty());
     }
     long digest =
-        computeContentDigest(state.getHeader())
+        baseDigest
             + computeContentDigest(change.getAdded())
             - computeContentDigest(change.getRemoved());
     CompletableFuture<Optional<Refusal>> verified =

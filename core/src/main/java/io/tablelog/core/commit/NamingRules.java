@@ -23,6 +23,7 @@ final class NamingRules {
   private NamingRules() {}
 
   static void validateRequest(CommitRequest request) {
+    RestoredTables.validateRequest(request);
     Entry entry = request.getRecord().getEntry();
     if (entry.hasNaming()) {
       requireCondition(

@@ -55,7 +55,10 @@ final class ReadSet {
             ? request.getRecord().getEntry().getData().getImportLocation()
             : null;
     addsVectors = request.getRecord().getEntry().getData().getAdded().getDeletedRowCount() > 0;
-    restores = request.getRecord().getEntry().getData().getKind() == DataChange.Kind.RESTORE;
+    // A replacement yields its files whatever the table has.
+    restores =
+        request.getRecord().getEntry().getData().getKind() == DataChange.Kind.RESTORE
+            && !request.getRecord().getEntry().hasRestoredTable();
     dependsOnFileLayout = restores || request.getDependsOnFileLayout();
     predicates =
         restores

@@ -132,6 +132,7 @@ final class RequestValidator {
     requireCondition(
         change.getTransactionLeaseId() != 0
             && (entry.hasUndrop()
+                || entry.hasRestoredTable()
                 || change.getKind() == DataChange.Kind.WRITE
                 || change.getKind() == DataChange.Kind.IMPORT),
         "Only a write or an import under its own lease can also change the definition");

@@ -23,6 +23,7 @@ import io.tablelog.core.message.StatisticsLookup;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.state.BatchScopes;
 import io.tablelog.core.state.LeaseIds;
 import io.tablelog.core.state.MigrationSources;
 import io.tablelog.core.state.TableState;
@@ -242,7 +243,9 @@ final class SnapshotReader {
       response.setDefinition(header.getDefinition());
     }
     if (request.getIncludesUndrop()) {
-      response.setUndrop(TableVersion.describeUndrop(header));
+      response
+          .setUndrop(TableVersion.describeUndrop(header))
+          .setRestoredTable(TableVersion.describeRestoredTable(header));
     }
     return query.isEmpty() ? completedFuture(response) : query.get().addFiles(version, response);
   }
@@ -271,6 +274,8 @@ final class SnapshotReader {
     response
         .setFormat(format.toBuilder().setVersion(TableFormats.getVersion(format)))
         .setEnforcesDefinitionVersion(true)
+        .setBatchScope(BatchScopes.getScope(response.getIncarnation(), state.getHeader()))
+        .setRetentionVersion(state.getHeader().getRetention().getVersion())
         .setLogSequence(state.getSequence())
         .setLogChecksum(state.position().checksum())
         .setCheckpointSequence(state.getHeader().getCheckpoint().getSequence());

@@ -15,6 +15,7 @@ import io.tablelog.core.log.RedactedLogException;
 import io.tablelog.core.part.DamagedPartException;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.state.BatchScopes;
 import io.tablelog.core.state.TableState;
 import io.tablelog.core.state.TableVersion;
 import java.util.concurrent.CompletableFuture;
@@ -229,8 +230,9 @@ public final class VersionResolver {
   private static void requireRetained(TableState head, long version) {
     long oldestVersion = Math.max(1, head.getHeader().getRetention().getVersion());
     if (version < oldestVersion || version > head.getVersion()) {
-      // Clients cannot read the versions of a dropped incarnation, even before they expire.
-      long oldestReadableVersion = Math.max(oldestVersion, head.getHeader().getIncarnation());
+      // Clients cannot read the versions of a dropped table, even before they expire.
+      long oldestReadableVersion =
+          Math.max(oldestVersion, BatchScopes.getScope(head.getHeader()).getFirstIncarnation());
       throw new ServiceException(
           ServiceException.Code.VERSION_UNAVAILABLE,
           head.getHeader().hasDefinition()

@@ -28,6 +28,7 @@ public enum FormatFeature {
   MIGRATION("migration", Scope.APPENDER),
   TABLE_NAMES("table-names", Scope.APPENDER),
   UNDROP("undrop", Scope.READER),
+  RESTORED_TABLES("restored-tables", Scope.READER),
   FENCE("fence", Scope.WRITER),
   EARLIER_PINS("earlier-pins", Scope.WRITER),
   PROMOTION("promotion", Scope.APPENDER),
@@ -79,6 +80,7 @@ public enum FormatFeature {
       // These have control records.
       case FENCE, EARLIER_PINS, PROMOTION -> false;
       case UNDROP -> entry.hasUndrop();
+      case RESTORED_TABLES -> entry.hasRestoredTable();
       case BATCH_GROUPS -> entry.getMembersCount() > 0 || entry.hasPredecessor();
     };
   }

@@ -5,7 +5,10 @@ import io.tablelog.core.format.BatchScope;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.format.TableHeaderOrBuilder;
 
-/** The incarnations that replaced one another share their batches. A plain drop ends the scope. */
+/**
+ * The incarnations that replaced one another share their batches, and time travel and restores
+ * reach all of them. A plain drop ends the scope.
+ */
 public final class BatchScopes {
   private BatchScopes() {}
 
@@ -23,6 +26,25 @@ public final class BatchScopes {
       }
     }
     return key;
+  }
+
+  /** Returns the incarnations that are one table with the current one of {@code header}. */
+  public static BatchScope getScope(TableHeaderOrBuilder header) {
+    return getScope(header.getIncarnation(), header);
+  }
+
+  /** Returns the incarnations up to {@code header} that are one table with {@code incarnation}. */
+  public static BatchScope getScope(long incarnation, TableHeaderOrBuilder header) {
+    for (int index = header.getBatchScopesCount() - 1; index >= 0; index--) {
+      BatchScope scope = header.getBatchScopes(index);
+      if (scope.getFirstIncarnation() <= incarnation && incarnation <= scope.getLastIncarnation()) {
+        return scope;
+      }
+    }
+    return BatchScope.newBuilder()
+        .setFirstIncarnation(incarnation)
+        .setLastIncarnation(incarnation)
+        .build();
   }
 
   /** Adds {@code incarnation} to the scope of the header's incarnation, which it replaces. */

@@ -5,6 +5,7 @@ import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.FileSet;
+import io.tablelog.core.format.RestoredTable;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.format.Undrop;
 import io.tablelog.core.index.FileIndex;
@@ -33,7 +34,10 @@ public record TableVersion(TableHeader header, FileIndex files) {
     if (entry.hasUndrop()) {
       continueIncarnation(header, entry);
     } else if (entry.hasCreate()) {
-      header.clearOriginalIncarnation().clearFormerIdentities();
+      header
+          .clearFormerIdentities()
+          .setOriginalIncarnation(entry.getRestoredTable().getOriginalIncarnation())
+          .addAllImportLocations(entry.getRestoredTable().getImportLocationsList());
     }
     switch (entry.getChangeCase()) {
       case DATA -> {
@@ -73,6 +77,17 @@ public record TableVersion(TableHeader header, FileIndex files) {
   /** Returns what a drop clears in {@code last}, apart from the definition and the files. */
   public static Undrop describeUndrop(TableHeader last) {
     return Undrop.newBuilder().addAllImportLocations(last.getImportLocationsList()).build();
+  }
+
+  /** Returns what a replacement by {@code version} needs, besides its definition and files. */
+  public static RestoredTable describeRestoredTable(TableHeader version) {
+    return RestoredTable.newBuilder()
+        .addAllImportLocations(version.getImportLocationsList())
+        .setOriginalIncarnation(
+            version.getOriginalIncarnation() == 0
+                ? version.getIncarnation()
+                : version.getOriginalIncarnation())
+        .build();
   }
 
   private static void continueIncarnation(TableHeader.Builder header, Entry create) {

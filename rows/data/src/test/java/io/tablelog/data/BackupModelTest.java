@@ -6,10 +6,13 @@ import io.tablelog.client.Backup;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.ReplicaPromotion;
+import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
+import io.tablelog.client.TableCreation;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.storage.LocalObjectStore;
@@ -20,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
@@ -56,6 +60,7 @@ class BackupModelTest extends WarehouseTest {
   private ObjectStore targetStore;
   private long copiedVersion;
   private int columnCount;
+  private boolean replacesTable;
 
   /** {@code -Dbackup.seeds=N} runs more. */
   static LongStream listSeeds() {
@@ -83,7 +88,44 @@ class BackupModelTest extends WarehouseTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void promotesRestoresAcrossReplacements(long seed) throws Exception {
+    replacesTable = true;
+    promotesExactlyTheCopiedVersions(seed);
+  }
+
+  /** Each name gets another field id, so that a read with the wrong definition gives other rows. */
+  private void replaceTable() {
+    List<String> columns = new ArrayList<>(List.of("id int", "value int", "part int"));
+    Collections.shuffle(columns, random);
+    try (TableCreation replacement =
+        catalog.beginReplace("t", TableDefinition.parseText(String.join(", ", columns)))) {
+      replacement.commitWithoutBatchId();
+    }
+    table = catalog.loadTable("t");
+    rows.clear();
+    recordVersion();
+    appendBatch();
+  }
+
+  private void restoreVersion() {
+    List<Long> versions = listReadableVersions();
+    long version = versions.get(random.nextInt(versions.size()));
+    table.restoreVersion(version);
+    if (version < table.getAsync().getIncarnation()) {
+      table = catalog.loadTable("t");
+    }
+    rows = new TreeMap<>(rowsByVersion.get(version));
+    recordVersion();
+  }
+
   private void runStep() throws Exception {
+    if (replacesTable && random.nextInt(8) == 0) {
+      replaceTable();
+    } else if (replacesTable && random.nextInt(6) == 0) {
+      restoreVersion();
+    }
     switch (random.nextInt(16)) {
       case 0, 1, 2 -> appendBatch();
       case 3, 4 -> {
@@ -105,12 +147,7 @@ class BackupModelTest extends WarehouseTest {
               random.nextBoolean()
                   ? SchemaChange.addColumn("c" + columnCount++, PrimitiveType.INT)
                   : SchemaChange.setPartitioning("bucket(%d, id)".formatted(2 + columnCount++)));
-      case 8 -> {
-        List<Long> versions = listReadableVersions();
-        long version = versions.get(random.nextInt(versions.size()));
-        table.restoreVersion(version);
-        rows = new TreeMap<>(rowsByVersion.get(version));
-      }
+      case 8 -> restoreVersion();
       case 9 -> {
         catalog.dropTable("t");
         if (random.nextBoolean()) {
@@ -252,12 +289,11 @@ class BackupModelTest extends WarehouseTest {
   }
 
   private List<Long> listReadableVersions() {
+    Snapshot head = table.getSnapshot();
     return List.copyOf(
         rowsByVersion
             .tailMap(
-                Math.max(
-                    table.getSnapshot().getOldestRetainedVersion(),
-                    table.getSnapshot().getIncarnation()))
+                replacesTable ? head.getOldestReadableVersion() : head.getOldestRetainedVersion())
             .keySet());
   }
 

@@ -9,7 +9,6 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.FileRedaction;
 import io.tablelog.core.format.Baseline;
-import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.LogObject;
@@ -30,11 +29,8 @@ import io.tablelog.core.state.LogPosition;
 import io.tablelog.core.state.StateTransition;
 import io.tablelog.core.state.TableState;
 import io.tablelog.parquet.store.Transfers;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,8 +56,7 @@ final class RedactedReplay {
   private final Map<Long, DataFile> files = new HashMap<>();
 
   private final Set<Long> redactedHashes = new HashSet<>();
-  private final Deque<TableDefinition> definitions = new ArrayDeque<>();
-  private final Map<String, TableDefinition> definitionsByImportLocation = new LinkedHashMap<>();
+  private final DefinitionHistory definitions = new DefinitionHistory();
   private @Nullable MigratedState migratedState;
   private ControlState control = ControlState.EMPTY;
   private LogPosition position;
@@ -104,12 +99,12 @@ final class RedactedReplay {
 
   /** Returns the definitions of the replayed incarnation, newest first. */
   List<TableDefinition> listDefinitions() {
-    return List.copyOf(definitions);
+    return definitions.listDefinitions();
   }
 
   /** Returns the definition at the time of each import, by its location. */
   Map<String, TableDefinition> getImports() {
-    return definitionsByImportLocation;
+    return definitions.getImports();
   }
 
   /** Returns the state after the last replayed step of a migration. */
@@ -207,21 +202,11 @@ final class RedactedReplay {
   }
 
   private CompletableFuture<Void> applyEntry(Entry entry, boolean isRedacted) {
-    // An undrop brings back the files that were written or imported under these definitions.
-    if (entry.hasCreate() && !entry.hasUndrop()) {
-      definitions.clear();
-      definitionsByImportLocation.clear();
-    }
-    if (entry.hasCreate() || entry.hasAlter()) {
-      definitions.addFirst(
-          TableDefinitionCodec.decodeDefinition(
-              entry.hasAlter() ? entry.getAlter().getDefinition() : entry.getCreate()));
-    } else if (entry.hasDrop()) {
+    definitions.applyEntry(entry);
+    if (entry.hasDrop()) {
       files.clear();
       redactedHashes.clear();
       damage = null;
-    } else if (entry.getData().getKind() == DataChange.Kind.IMPORT) {
-      definitionsByImportLocation.put(entry.getData().getImportLocation(), definitions.getFirst());
     }
     return Futures.recoverFailure(
         loadFiles(entry.getData().getAdded())

@@ -12,6 +12,7 @@ import io.tablelog.client.Catalog;
 import io.tablelog.client.Change;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
+import io.tablelog.client.TableCreation;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.cleanup.ErasureDelay;
@@ -772,6 +773,39 @@ class PurgeTest extends WarehouseTest {
 
     assertThat(listKeysWithSecret()).isEmpty();
     assertThat(purgeUsers(Predicates.alwaysTrue(), NO_RETENTION).rewrittenFileCount()).isZero();
+  }
+
+  @Test
+  void erasesAColumnThatWasDroppedBeforeARestoredVersion() throws InterruptedException {
+    commitFileAfterItsColumnIsDropped();
+    replaceAndRestoreUsers();
+
+    assertThat(purgeUsers(Predicates.alwaysTrue(), NO_RETENTION).rewrittenFileCount()).isEqualTo(1);
+
+    assertThat(listKeysWithSecret()).isEmpty();
+  }
+
+  @Test
+  void erasesARowThatWasDeletedBeforeARestoredVersion() throws InterruptedException {
+    plantAndRemoveValue(Removal.DELETE);
+    long rowCount = users.getSnapshot().getRowCount();
+    replaceAndRestoreUsers();
+
+    assertThat(purgeUsers(Predicates.alwaysTrue(), NO_RETENTION).complete()).isTrue();
+
+    assertThat(listKeysWithSecret()).isEmpty();
+    assertThat(users.getSnapshot().getRowCount()).isEqualTo(rowCount).isPositive();
+    assertThat(users.verifyTable().problems()).isEmpty();
+  }
+
+  private void replaceAndRestoreUsers() {
+    long version = users.getSnapshot().getVersion();
+    try (TableCreation replacement =
+        catalog.beginReplace("users", TableDefinition.parseText("other string"))) {
+      replacement.commitWithoutBatchId();
+    }
+    catalog.loadTable("users").restoreVersion(version);
+    users = catalog.loadTable("users");
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.tablelog.client.Append;
 import io.tablelog.client.Backup;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.ReplicaPromotion;
+import io.tablelog.client.TableCreation;
 import io.tablelog.client.TablelogException;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.cleanup.CleanupOptions;
@@ -22,6 +23,7 @@ import io.tablelog.core.log.LogHint;
 import io.tablelog.core.runtime.Listings;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
 import io.tablelog.data.input.RowSource;
 import io.tablelog.parquet.format.ParquetFooter;
@@ -290,17 +292,26 @@ class TableRepairTest extends WarehouseTest {
     assertRepaired();
   }
 
-  @Test
-  void findsImportedFilesAfterAnUndrop() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsImportedFilesAfterAnUndropOrARestore(boolean isReplaced) throws Exception {
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement()) {
       Path file = Files.createDirectory(lake.resolve("part=7")).resolve("rows.parquet");
       statement.execute("COPY (SELECT 700 AS id) TO '%s'".formatted(file));
       expectedIds.add(700);
     }
-    engine.importFiles(table, lake.toString()).commitWithoutBatchId();
-    catalog.dropTable("t");
-    catalog.undropTable("t");
+    long version = engine.importFiles(table, lake.toString()).commitWithoutBatchId().version();
+    if (isReplaced) {
+      try (TableCreation replacement =
+          catalog.beginReplace("t", TableDefinition.parseText("other string"))) {
+        replacement.commitWithoutBatchId();
+      }
+      catalog.loadTable("t").restoreVersion(version);
+    } else {
+      catalog.dropTable("t");
+      catalog.undropTable("t");
+    }
     table = catalog.loadTable("t");
     writeRedactedLog();
     deleteBaselineAndCheckpoints();

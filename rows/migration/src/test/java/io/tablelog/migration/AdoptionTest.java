@@ -3,7 +3,9 @@ package io.tablelog.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tablelog.client.Backup;
 import io.tablelog.client.BatchId;
+import io.tablelog.client.Catalog;
 import io.tablelog.client.Committed;
 import io.tablelog.client.Snapshot;
 import io.tablelog.client.Table;
@@ -17,10 +19,12 @@ import io.tablelog.migration.TestSource.ModelFile;
 import io.tablelog.migration.source.SourceStorage;
 import io.tablelog.migration.source.SourceTable;
 import io.tablelog.parquet.store.FileStores;
+import io.tablelog.storage.MemoryObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
@@ -222,6 +226,37 @@ class AdoptionTest extends MigrationTestBase {
     loadTable().runCleanup(ERASURE);
     assertThat(removed).doesNotExist();
     assertThat(kept).exists();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"delta", "iceberg3"})
+  void restoresAdoptedFilesAfterAReplacement(String format) throws IOException {
+    TestSource source = createSource(format);
+    Path removed = source.appendFile(1).path();
+    Path kept = source.appendFile(2).path();
+    long followedVersion = migrateSource(source).version();
+    long adoptedVersion = adoptSource(source).version();
+    try (TableCreation replacement =
+        catalog.beginReplace(NAME, TableDefinition.parseText("other string"))) {
+      replacement.commitWithoutBatchId();
+    }
+
+    assertThatThrownBy(() -> loadTable().restoreVersion(followedVersion))
+        .hasMessageContaining("precedes the adoption");
+    loadTable().restoreVersion(adoptedVersion);
+
+    loadTable().runCleanup(ERASURE);
+    assertThat(removed).exists();
+    try (Catalog target =
+        Catalog.builder().setObjectStore(new MemoryObjectStore(InstantSource.system())).build()) {
+      assertThatThrownBy(() -> Backup.openBackup(catalog, NAME, target).copyChanges())
+          .hasMessageContaining("migrated or adopted");
+    }
+    deletePartition(1);
+    loadTable().runCleanup(ERASURE);
+    assertThat(removed).doesNotExist();
+    assertThat(kept).exists();
+    assertThat(loadTable().verifyTable().problems()).isEmpty();
   }
 
   @Test

@@ -77,6 +77,11 @@ final class CheckedTable {
         .thenCompose(loaded -> loaded.table.upgradeFormat().thenApply(unused -> loaded));
   }
 
+  /** Returns the first of the incarnations that this one continues through replacements. */
+  long getFirstIncarnation() {
+    return model.getBatchScope(incarnation);
+  }
+
   /** Returns a checker for a replacement, whose batch may also be that of any earlier creation. */
   CheckedTable createReplacementChecker() {
     CheckedTable checker = new CheckedTable(cluster, client, table, incarnation);
@@ -229,7 +234,8 @@ final class CheckedTable {
         VersionUnavailableException.class,
         failure -> {
           loop.checkInvariant(
-              version < Math.max(incarnation, model.protection.getOldestRetainedVersion())
+              version < Math.max(getFirstIncarnation(), model.protection.getOldestRetainedVersion())
+                  || (version < incarnation && model.getVersion(version).incarnation() == 0)
                   || model.precedesCreatedRows(version),
               "P5: a retained version is unavailable",
               version);

@@ -87,7 +87,7 @@ final class Operations {
       case TIME_TRAVEL ->
           loop.drawChance(0.3)
               ? travelToTime()
-              : table.travelToVersion(drawFilter(), drawVersion());
+              : table.travelToVersion(drawFilter(), drawVersion(table.getFirstIncarnation()));
       case READ_CHANGES -> readChanges();
       case FIND_BATCH -> table.checkBatchLookup(batch);
       case CHANGE_FOREIGN_LEASE -> changeForeignLease();
@@ -272,12 +272,13 @@ final class Operations {
   }
 
   private CompletableFuture<?> restoreVersion(BatchId batch) {
-    long version = drawVersion();
-    return table.checkCommit(batch, null, false, () -> table.table.restoreVersion(version, batch));
+    long version = drawVersion(table.getFirstIncarnation());
+    return (version < table.incarnation ? table.createReplacementChecker() : table)
+        .checkCommit(batch, null, false, () -> table.table.restoreVersion(version, batch));
   }
 
   private CompletableFuture<?> readChanges() {
-    long afterVersion = drawVersion();
+    long afterVersion = drawVersion(table.incarnation);
     return table
         .table
         .getSnapshot(Duration.ZERO)
@@ -316,10 +317,9 @@ final class Operations {
   }
 
   /** Draws a recent version, which is often at or just below the oldest retained one. */
-  private long drawVersion() {
+  private long drawVersion(long firstVersion) {
     long head = cluster.model.getHead().number();
-    long oldest =
-        Math.max(table.incarnation, cluster.model.protection.getOldestRetainedVersion() - 1);
+    long oldest = Math.max(firstVersion, cluster.model.protection.getOldestRetainedVersion() - 1);
     return loop.random.nextLong(
         oldest, (loop.drawChance(0.5) ? Math.min(head, oldest + 2) : head) + 1);
   }

@@ -158,7 +158,8 @@ final class ReferenceModel {
   /** Returns whether version {@code number} is the create entry of a creation with files. */
   boolean precedesCreatedRows(long number) {
     Version version = getVersion(number);
-    return version.incarnation() == number && version.intent() != null;
+    return version.incarnation() == number
+        && (version.intent() != null || version.operation().equals("restore"));
   }
 
   int countReceipts() {
@@ -228,7 +229,7 @@ final class ReferenceModel {
         .toList();
   }
 
-  private long getBatchScope(long incarnation) {
+  long getBatchScope(long incarnation) {
     return firstIncarnations.getOrDefault(incarnation, incarnation);
   }
 
@@ -332,7 +333,7 @@ final class ReferenceModel {
                 : before.number(),
             intent);
     versions.add(version);
-    if (entry.hasDrop() && version.operation().equals("replace")) {
+    if (entry.hasDrop() && Set.of("replace", "restore").contains(version.operation())) {
       firstIncarnations.put(number + 1, getBatchScope(before.incarnation()));
     }
     addBatch(entry.getBatch().getIncarnation(), version);

@@ -40,6 +40,7 @@ import io.tablelog.core.log.RetentionObjects;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.service.TableNames;
+import io.tablelog.core.state.MigrationSources;
 import io.tablelog.core.state.TableState;
 import io.tablelog.storage.CreateResult;
 import io.tablelog.storage.ObjectInfo;
@@ -124,11 +125,19 @@ public final class CopyPass {
     if (oldestVersion <= incarnation) {
       return true;
     }
-    TableHeader oldest =
-        awaitResult(source.runAtVersion(oldestVersion, table -> completedFuture(table.header())));
-    return oldest.hasDefinition()
-        && (oldest.getIncarnation() == incarnation
-            || oldest.getOriginalIncarnation() == incarnation);
+    // A restore can have brought the migrated table back in any later incarnation.
+    for (TableHeader last = header; ; ) {
+      if (MigrationSources.findSource(last).isPresent()) {
+        return true;
+      }
+      long earlierVersion = (last.hasDefinition() ? last.getIncarnation() : last.getVersion()) - 1;
+      if (earlierVersion < oldestVersion) {
+        return false;
+      }
+      last =
+          awaitResult(
+              source.runAtVersion(earlierVersion, table -> completedFuture(table.header())));
+    }
   }
 
   /** Throws {@link IllegalStateException} unless the source's log continues the replica's. */

@@ -64,7 +64,12 @@ final class EarlierRead {
     ReadVersions.checkTable(target, declaration);
     TableVersion declared =
         target.withSnapshot(target.table().getSnapshotAt(declaration.version()));
-    return new EarlierRead(new TableRead(declared, Predicates.alwaysTrue(), false), false);
+    EarlierRead read =
+        new EarlierRead(new TableRead(declared, Predicates.alwaysTrue(), false), false);
+    if (declared.readsPredecessorOf(target)) {
+      throw read.createReplacementConflict(target);
+    }
+    return read;
   }
 
   TableRead getScan() {

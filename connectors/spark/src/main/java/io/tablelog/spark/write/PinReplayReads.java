@@ -149,6 +149,7 @@ public final class PinReplayReads extends Rule<LogicalPlan> {
   static Optional<TableVersion> findEarlierVersion(
       DataSourceV2Relation relation, TableVersion head, long version) {
     return callInterruptibly(() -> findSnapshot(() -> head.table().getSnapshotAt(version)))
+        .filter(snapshot -> snapshot.getIncarnation() == head.snapshot().getIncarnation())
         .flatMap(
             snapshot -> adaptSchema((VersionedTable) relation.table(), head.travelTo(snapshot)));
   }
@@ -170,7 +171,8 @@ public final class PinReplayReads extends Rule<LogicalPlan> {
     }
     Table table = head.table();
     Optional<Snapshot> start =
-        findSnapshot(() -> table.getSnapshotAt(batch.getEarliestCommitTime()));
+        findSnapshot(() -> table.getSnapshotAt(batch.getEarliestCommitTime()))
+            .filter(snapshot -> snapshot.getIncarnation() == current.getIncarnation());
     long startVersion =
         start
             .map(Snapshot::getVersion)
