@@ -8,6 +8,7 @@ Each file gives a problem, the options with their figures, and the choice. A fil
 | [A file's identity](file-identity.md) | |
 | [A retention that outlasts defaults and drops](stored-retention.md) | |
 | [A running writer lost its lease](live-lease.md) | |
+| [Rules for markers and sequence columns](sequence-rules.md) | |
 | [A timed-out change batch overwrote a later one](late-change-batch.md) | |
 | [Appends from Iceberg clients](iceberg-appends.md) | |
 | [Batch ids across a replacement](batch-scopes.md) | |

@@ -41,6 +41,7 @@ class ManualExampleTest {
   void runsShellExamplesOfUpsertGuide(@TempDir Path directory) throws Exception {
     assertThat(runGuideInOneJvm("upsert", directory))
         .containsPattern("sport\\W+Oslo")
+        .containsPattern("sport\\W+Oslo\\W+20\\W+95\\W+2")
         .containsPattern("7\\W+tablet")
         .doesNotContain("late", "Rome", "phone");
   }
