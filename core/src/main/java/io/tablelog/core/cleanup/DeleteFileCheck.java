@@ -40,7 +40,10 @@ final class DeleteFileCheck {
         root.getSegmentsList().stream()
             .mapToLong(segment -> segment.getDeletes().getByteCount())
             .sum();
-    if (expectedByteCount == 0) {
+    // Shared delete objects are checked with the manifests.
+    if (expectedByteCount == 0
+        || root.getSegmentsList().stream()
+            .anyMatch(segment -> segment.getDeletes().getDeleteObjectsCount() > 0)) {
       return completedFuture(true);
     }
     return Futures.recoverFailure(

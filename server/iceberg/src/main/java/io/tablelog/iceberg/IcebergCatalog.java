@@ -7,26 +7,28 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.engine.TableEngine;
-import io.tablelog.core.format.ExportReference;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.TableState;
+import io.tablelog.iceberg.deletes.SharedDeleteWriter;
+import io.tablelog.iceberg.deletes.VectorConverter;
 import io.tablelog.iceberg.export.ExportCommitter;
 import io.tablelog.iceberg.export.ExportResources;
 import io.tablelog.iceberg.export.ExportThreads;
 import io.tablelog.iceberg.export.ExportedTable;
 import io.tablelog.iceberg.export.MisreadFileSearch;
+import io.tablelog.iceberg.export.PlanLeases;
+import io.tablelog.iceberg.export.PlanOnlyLoads;
+import io.tablelog.iceberg.export.ReaderProfile;
 import io.tablelog.iceberg.export.StandaloneExport;
 import io.tablelog.iceberg.export.TableExporter;
 import io.tablelog.iceberg.metadata.LoadResponse;
-import io.tablelog.iceberg.metadata.VectorConverter;
 import io.tablelog.iceberg.plan.ScanPlanner;
 import io.tablelog.parquet.store.FileStores;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -35,9 +37,6 @@ public final class IcebergCatalog implements AutoCloseable {
   /** How often a server calls {@link #updateExports}. */
   public static final Duration UPDATE_INTERVAL = Duration.ofMillis(100);
 
-  /** Servers keep a shared export current for this long after the table's last load. */
-  private static final Duration MAX_UNUSED_TIME = Duration.ofDays(7);
-
   private static final Duration EXPORTER_IDLE_TIMEOUT = Duration.ofMinutes(80);
   private static final int MAX_EXPORTER_COUNT = 10_000;
 
@@ -45,6 +44,8 @@ public final class IcebergCatalog implements AutoCloseable {
 
   private final ExportResources resources;
   private final FileStores fileStores;
+  private final PlanLeases planLeases = new PlanLeases();
+  private final PlanOnlyLoads planOnlyLoads = new PlanOnlyLoads(planLeases);
   private final LoadingCache<ExporterKey, TableExporter> exporters =
       CacheBuilder.newBuilder()
           .expireAfterAccess(EXPORTER_IDLE_TIMEOUT)
@@ -68,6 +69,7 @@ public final class IcebergCatalog implements AutoCloseable {
             scheduler,
             threads,
             new VectorConverter(threads.encoders()),
+            new SharedDeleteWriter(threads.encoders()),
             new MisreadFileSearch(fileStores));
   }
 
@@ -76,16 +78,31 @@ public final class IcebergCatalog implements AutoCloseable {
    * never sees an older version after a newer one, whichever servers it asks.
    */
   public CompletableFuture<LoadResponse> loadTable(
-      TableReference reference, int icebergFormat, Duration maxStaleness, RequestContext context) {
-    ExportedTable table = new ExportedTable(resources, reference.table(), icebergFormat);
+      TableReference reference,
+      int icebergFormat,
+      ReaderProfile reader,
+      Duration maxStaleness,
+      RequestContext context) {
+    ExportedTable table =
+        new ExportedTable(
+            resources,
+            reference.table(),
+            icebergFormat,
+            reader.readsSharedObjectsOfManifests(icebergFormat));
     TableEngine engine = resources.pool().getEngine(reference.table());
     if (reference.selector().isEmpty()) {
       return engine.runAtHead(
-          head -> getExporter(table, head).loadHead(head, maxStaleness, context));
+          head -> {
+            table.checkState(head);
+            return reader.plansOnServer()
+                ? planOnlyLoads.loadHead(table, head)
+                : getExporter(table, head).loadHead(head, maxStaleness, context);
+          });
     }
     return selectVersion(table, reference.selector().get(), context)
         .thenCompose(
-            version -> engine.runAtHead(head -> loadVersion(table, head, version, context)));
+            version ->
+                engine.runAtHead(head -> loadVersion(table, head, version, reader, context)));
   }
 
   /**
@@ -93,7 +110,9 @@ public final class IcebergCatalog implements AutoCloseable {
    */
   public CompletableFuture<Void> checkTable(
       TableReference reference, int icebergFormat, RequestContext context) {
-    ExportedTable table = new ExportedTable(resources, reference.table(), icebergFormat);
+    ExportedTable table =
+        new ExportedTable(
+            resources, reference.table(), icebergFormat, /* sharesDeleteObjects= */ false);
     TableEngine engine = resources.pool().getEngine(reference.table());
     if (reference.selector().isEmpty()) {
       return engine.confirmHead().thenAccept(table::checkState);
@@ -107,47 +126,32 @@ public final class IcebergCatalog implements AutoCloseable {
             });
   }
 
-  /** Writes a {@link StandaloneExport}. */
+  /** Writes a {@link StandaloneExport}. Other engines may commit to it, so it shares no object. */
   public CompletableFuture<LoadResponse> exportTable(
       String name, int icebergFormat, boolean acceptsAllFiles) {
     return CompletableFuture.supplyAsync(
         () ->
             StandaloneExport.exportHead(
-                new ExportedTable(resources, name, icebergFormat), acceptsAllFiles),
+                new ExportedTable(resources, name, icebergFormat, /* sharesDeleteObjects= */ false),
+                acceptsAllFiles),
         resources.threads().versions());
   }
 
   public ScanPlanner createPlanner(int icebergFormat) {
-    return new ScanPlanner(resources, icebergFormat);
+    return new ScanPlanner(resources, planLeases, icebergFormat);
   }
 
-  /** Starts the publications that are due for the tables to which this server commits. */
+  /**
+   * Starts the publications that are due for the versions that this server's loads have asked for.
+   */
   public void updateExports() {
-    for (TableEngine engine : resources.pool().listEngines()) {
-      engine
-          .findState()
-          .filter(resources::isPreferredPublisher)
-          .ifPresent(head -> updateTable(engine.getName(), head));
-    }
+    exporters.asMap().values().forEach(TableExporter::publishIfDue);
   }
 
   @Override
   public void close() {
     resources.threads().close();
     fileStores.close();
-  }
-
-  private void updateTable(String name, TableState head) {
-    Instant lastLoadTime = Instant.ofEpochMilli(head.getHeader().getExportLeaseTimestampMs());
-    if (lastLoadTime.plus(MAX_UNUSED_TIME).isBefore(resources.scheduler().getWallTime())) {
-      return;
-    }
-    for (ExportReference export : head.getHeader().getExportsList()) {
-      if (export.hasRoot()) {
-        getExporter(new ExportedTable(resources, name, export.getIcebergFormat()), head)
-            .publishIfDue(head);
-      }
-    }
   }
 
   private CompletableFuture<Long> selectVersion(
@@ -166,9 +170,16 @@ public final class IcebergCatalog implements AutoCloseable {
   }
 
   private CompletableFuture<LoadResponse> loadVersion(
-      ExportedTable table, TableState head, long version, RequestContext context) {
+      ExportedTable table,
+      TableState head,
+      long version,
+      ReaderProfile reader,
+      RequestContext context) {
     checkIncarnation(table, head, version);
-    return getExporter(table, head).loadVersion(head, version, context);
+    table.checkState(head);
+    return reader.plansOnServer()
+        ? planOnlyLoads.loadVersion(table, version)
+        : getExporter(table, head).loadVersion(head, version, context);
   }
 
   private static void checkIncarnation(ExportedTable table, TableState head, long version) {
@@ -181,8 +192,10 @@ public final class IcebergCatalog implements AutoCloseable {
   }
 
   private TableExporter getExporter(ExportedTable table, TableState head) {
-    table.checkState(head);
     return exporters.getUnchecked(
-        new ExporterKey(table, TableFormats.getVersion(head.getHeader().getFormat()) >= 2));
+        new ExporterKey(
+            table,
+            TableFormats.getVersion(head.getHeader().getFormat()) >= 2
+                && !table.differsFromPublishedExport()));
   }
 }

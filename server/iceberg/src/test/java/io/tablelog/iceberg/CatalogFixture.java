@@ -2,6 +2,7 @@ package io.tablelog.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -29,15 +30,25 @@ import io.tablelog.core.schema.Value;
 import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.state.Exports;
 import io.tablelog.iceberg.export.ExportCommitter;
+import io.tablelog.iceberg.export.ReaderProfile;
+import io.tablelog.parquet.deletion.DeletionVectorCodec;
+import io.tablelog.parquet.deletion.DeletionVectorReader;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -51,6 +62,8 @@ import org.apache.iceberg.TableScan;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.puffin.Puffin;
+import org.apache.iceberg.puffin.PuffinReader;
 import org.apache.iceberg.rest.responses.LoadTableResponseParser;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
@@ -77,13 +90,15 @@ abstract class CatalogFixture {
   volatile Function<String, CompletableFuture<Void>> rangeGate = key -> completedFuture(null);
 
   private volatile Duration clockOffset = Duration.ZERO;
+  private volatile OptionalLong stoppedNanos = OptionalLong.empty();
   private final Scheduler system = SystemScheduler.getInstance();
   final Scheduler scheduler =
       Reflection.newProxy(
           Scheduler.class,
           (proxy, method, arguments) ->
               switch (method.getName()) {
-                case "getNanoTime" -> system.getNanoTime() + clockOffset.toNanos();
+                case "getNanoTime" ->
+                    stoppedNanos.orElseGet(system::getNanoTime) + clockOffset.toNanos();
                 case "getWallTime" -> system.getWallTime().plus(clockOffset);
                 default -> method.invoke(system, arguments);
               });
@@ -122,7 +137,9 @@ abstract class CatalogFixture {
           .setScheduler(scheduler)
           .build();
   private final List<IcebergCatalog> servers = new ArrayList<>();
-  final IcebergCatalog server = startServer();
+  final EnginePool serverEngines =
+      new EnginePool(gatedStore, scheduler, EngineSettings.createDefault());
+  final IcebergCatalog server = startServer(serverEngines);
   Table table;
 
   @AfterEach
@@ -132,11 +149,19 @@ abstract class CatalogFixture {
   }
 
   final IcebergCatalog startServer() {
-    EnginePool pool = new EnginePool(gatedStore, scheduler, EngineSettings.createDefault());
+    return startServer(new EnginePool(gatedStore, scheduler, EngineSettings.createDefault()));
+  }
+
+  private IcebergCatalog startServer(EnginePool pool) {
     IcebergCatalog catalog =
         new IcebergCatalog("", pool, new DirectCommitter(pool), scheduler, Map.of());
     servers.add(catalog);
     return catalog;
+  }
+
+  /** Makes the monotonic time change only by {@link #advanceClock}. */
+  void stopClock() {
+    stoppedNanos = OptionalLong.of(system.getNanoTime());
   }
 
   void advanceClock(Duration duration) {
@@ -165,8 +190,12 @@ abstract class CatalogFixture {
   }
 
   ExportReference getPublishedExport() {
+    return getPublishedExport(2);
+  }
+
+  ExportReference getPublishedExport(int icebergFormat) {
     return Exports.getExport(
-        engines.getEngine(TABLE).confirmHead().join().getHeader().getExportsList(), 2);
+        engines.getEngine(TABLE).confirmHead().join().getHeader().getExportsList(), icebergFormat);
   }
 
   CompletableFuture<BaseTable> startLoad(IcebergCatalog catalog, String name, int icebergFormat) {
@@ -175,8 +204,22 @@ abstract class CatalogFixture {
 
   CompletableFuture<BaseTable> startLoad(
       IcebergCatalog catalog, String name, int icebergFormat, Duration maxStaleness) {
+    return startLoad(catalog, name, icebergFormat, ReaderProfile.DEFAULT, maxStaleness);
+  }
+
+  CompletableFuture<BaseTable> startLoad(
+      IcebergCatalog catalog,
+      String name,
+      int icebergFormat,
+      ReaderProfile reader,
+      Duration maxStaleness) {
     return catalog
-        .loadTable(TableReference.parseName(name), icebergFormat, maxStaleness, RequestContext.NONE)
+        .loadTable(
+            TableReference.parseName(name),
+            icebergFormat,
+            reader,
+            maxStaleness,
+            RequestContext.NONE)
         .thenApply(response -> LoadTableResponseParser.fromJson(new String(response.json(), UTF_8)))
         .thenApply(
             response ->
@@ -194,13 +237,18 @@ abstract class CatalogFixture {
   /** Appends {@code fileCount} files to each day from {@code firstDay} up to {@code endDay}. */
   @CanIgnoreReturnValue
   long appendFiles(long firstDay, long endDay, int fileCount) {
+    return appendFiles(firstDay, endDay, fileCount, 100);
+  }
+
+  @CanIgnoreReturnValue
+  long appendFiles(long firstDay, long endDay, int fileCount, int rowCount) {
     try (Append append = table.beginAppend()) {
       for (long index = 0; index < (endDay - firstDay) * fileCount; index++) {
         append.addFile(
             DataFile.builder()
                 .setPath(append.getFileAllocator().allocatePath())
                 .setByteCount(1_000)
-                .setRowCount(100)
+                .setRowCount(rowCount)
                 .addPartitionValue(2, Value.ofLong(firstDay + index / fileCount))
                 .build());
       }
@@ -216,13 +264,17 @@ abstract class CatalogFixture {
   }
 
   void deleteOneRowOfEachFile(Predicate predicate) {
+    replaceVectors(
+        predicate, file -> RoaringBitmap.bitmapOfRange(0, file.getDeletedRowCount() + 1));
+  }
+
+  void replaceVectors(Predicate predicate, Function<DataFile, RoaringBitmap> getPositions) {
     try (Transaction transaction = table.beginTransaction()) {
       DeletionVectorWriter vectors =
           new DeletionVectorWriter(
               table.getObjectStore(), transaction.getFileAllocator()::allocateVectorPath);
       for (DataFile file : transaction.scanFiles(predicate)) {
-        RoaringBitmap positions = RoaringBitmap.bitmapOfRange(0, file.getDeletedRowCount() + 1);
-        transaction.replaceVector(file, vectors.addVector(file, positions, 1));
+        transaction.replaceVector(file, vectors.addVector(file, getPositions.apply(file), 1));
       }
       vectors.uploadVectors().join();
       transaction.commitWithoutBatchId();
@@ -246,6 +298,57 @@ abstract class CatalogFixture {
       rowCounts.merge(task.file().location(), task.file().recordCount() - deletedCount, Long::sum);
     }
     return rowCounts;
+  }
+
+  /**
+   * Checks that the Puffin objects of a snapshot of the head hold its vectors and no other, so that
+   * a reader of whole objects is right too.
+   */
+  void checkPuffinObjects(BaseTable loaded) {
+    Map<String, RoaringBitmap> entryPositions = new HashMap<>();
+    Set<String> locations = new HashSet<>();
+    for (FileScanTask task : loaded.newScan().planFiles()) {
+      for (DeleteFile vector : task.deletes()) {
+        locations.add(vector.location());
+        entryPositions.put(
+            task.file().location(),
+            readBlob(vector.location(), vector.contentOffset(), vector.contentSizeInBytes()));
+      }
+    }
+    List<String> objectFiles = new ArrayList<>();
+    for (String location : locations) {
+      try (PuffinReader puffin = Puffin.read(loaded.io().newInputFile(location)).build()) {
+        puffin
+            .fileMetadata()
+            .blobs()
+            .forEach(blob -> objectFiles.add(blob.properties().get("referenced-data-file")));
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+    assertThat(entryPositions).isEqualTo(readExpectedPositions());
+    assertThat(objectFiles).hasSize(entryPositions.size()).containsAll(entryPositions.keySet());
+  }
+
+  RoaringBitmap readBlob(String location, long offset, long byteCount) {
+    return DeletionVectorCodec.decodeBlob(
+        ByteBuffer.wrap(store.getRange(getKey(location), offset, (int) byteCount).join()));
+  }
+
+  String getKey(String location) {
+    return location.substring(store.getLocation("").length());
+  }
+
+  /** Returns the deleted positions of each of the head's files that has any, by location. */
+  Map<String, RoaringBitmap> readExpectedPositions() {
+    DeletionVectorReader reader = new DeletionVectorReader(table.getObjectStore());
+    Map<String, RoaringBitmap> positions = new HashMap<>();
+    for (DataFile file : table.planScan(Predicates.alwaysTrue()).files()) {
+      if (file.getDeletedRowCount() > 0) {
+        positions.put(table.getPhysicalLocation(file), reader.readVector(file).join());
+      }
+    }
+    return positions;
   }
 
   List<LeaseInfo> listExportLeases() {
@@ -289,8 +392,8 @@ abstract class CatalogFixture {
   private final class StoreReader extends InMemoryFileIO {
     @Override
     public InputFile newInputFile(String location) {
-      String key = location.substring(store.getLocation("").length());
-      return new InMemoryInputFile(location, store.getObject(key).join().orElseThrow().bytes());
+      return new InMemoryInputFile(
+          location, store.getObject(getKey(location)).join().orElseThrow().bytes());
     }
   }
 }

@@ -6,12 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import io.tablelog.client.Append;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.ColumnStatistics;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
+import io.tablelog.core.schema.Value;
 import io.tablelog.storage.StorageException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -21,6 +26,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableScan;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.ManifestEvaluator;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +65,9 @@ final class SharedExportTest extends CatalogFixture {
       long retainedVersion = table.runCleanup(CLEANUP).oldestRetainedVersion();
 
       assertThat(planFiles(loaded.newScan())).as("step %d", step).isEqualTo(listExpectedFiles());
+      if (icebergFormat == 3) {
+        checkPuffinObjects(loaded);
+      }
       Snapshot oldest =
           Iterables.find(loaded.snapshots(), snapshot -> snapshot.snapshotId() >= retainedVersion);
       assertThat(planFiles(loaded.newScan().useSnapshot(oldest.snapshotId())))
@@ -273,6 +282,105 @@ final class SharedExportTest extends CatalogFixture {
         });
 
     assertThat(getPublishedExport().getVersion()).isEqualTo(version);
+  }
+
+  @Test
+  void publishesNoVersionThatNoLoadHasAskedFor() {
+    long loadedVersion = appendFiles(0, 2, 1);
+    loadTable(server);
+    writtenKeys.clear();
+    appendFiles(0, 20, 100);
+    deleteOneRowOfEachFile(Predicates.alwaysTrue());
+    long version = startLoad(server, TABLE, 3).join().currentSnapshot().snapshotId();
+    appendFiles(0, 1, 1);
+    startLoad(server, TABLE, 3).join();
+
+    waitUntil(
+        () -> {
+          advanceClock(Duration.ofSeconds(10));
+          server.updateExports();
+          return getPublishedExport(3).getVersion() > version;
+        });
+
+    assertThat(getPublishedExport().getVersion()).isEqualTo(loadedVersion);
+    assertThat(writtenKeys)
+        .noneMatch(key -> key.contains("export/v2/") || key.endsWith(".parquet"));
+  }
+
+  @Test
+  void givesAHotPartitionAManifestOfItsOwn() {
+    appendFiles(0, 100, 10);
+    loadTable(server);
+    for (int step = 0; step < 40; step++) {
+      appendFiles(20, 21, 1, 1_000);
+      appendFiles(step, step + 1, 1);
+    }
+    awaitPublication();
+
+    for (int step = 0; step < 10; step++) {
+      appendFiles(19, 22, 1);
+      if (step % 4 == 3) {
+        removeFiles(Predicates.equal("day", 21L));
+      }
+      BaseTable loaded = loadTable(server);
+      ManifestEvaluator evaluator =
+          ManifestEvaluator.forRowFilter(Expressions.equal("day", 20L), loaded.spec(), true);
+      assertThat(planFiles(loaded.newScan())).isEqualTo(listExpectedFiles());
+      assertThat(listDataManifests(loaded))
+          .filteredOn(evaluator::eval)
+          .extracting(ManifestFile::existingFilesCount)
+          .containsExactly(52 + step);
+    }
+  }
+
+  @Test
+  void keepsTheBoundsOfARecentFileWhoseVectorHasChanged() {
+    loadTable(server);
+    try (Append append = table.beginAppend()) {
+      append.addFile(
+          DataFile.builder()
+              .setPath(append.getFileAllocator().allocatePath())
+              .setByteCount(1_000)
+              .setRowCount(100)
+              .addPartitionValue(2, Value.ofLong(0))
+              .addStatistics(new ColumnStatistics(1, 0, 0, Value.ofLong(1), Value.ofLong(5)))
+              .build());
+      append.commitWithoutBatchId();
+    }
+    for (int step = 0; step < 40; step++) {
+      deleteOneRowOfEachFile(Predicates.alwaysTrue());
+    }
+
+    TableScan scan = loadTable(server).newScan();
+
+    assertThat(planFiles(scan.filter(Expressions.equal("id", 5)))).hasSize(1);
+    assertThat(planFiles(scan.filter(Expressions.equal("id", 6)))).isEmpty();
+  }
+
+  @Test
+  void makesLoadsShareTheNextExportAfterManyDeleteFiles() {
+    stopClock();
+    appendFiles(0, 10, 100);
+    loadTable(server);
+    for (int step = 0; step < 2; step++) {
+      deleteOneRowOfEachFile(Predicates.lessThan("day", 6L));
+      loadTable(server);
+    }
+    appendFiles(9, 10, 1);
+    loadTable(server);
+
+    List<CompletableFuture<BaseTable>> loads = new ArrayList<>();
+    for (int step = 0; step < 3; step++) {
+      deleteOneRowOfEachFile(Predicates.lessThan("day", 6L));
+      loads.add(startLoad(server, TABLE, 2));
+    }
+    serverEngines.getEngine(TABLE).confirmHead().join();
+    advanceClock(Duration.ofSeconds(6));
+
+    assertThat(loads)
+        .allSatisfy(
+            load -> assertThat(planFiles(load.join().newScan())).isEqualTo(listExpectedFiles()));
+    assertThat(writtenKeys).filteredOn(key -> key.endsWith(".parquet")).hasSize(3 * 600);
   }
 
   @Test

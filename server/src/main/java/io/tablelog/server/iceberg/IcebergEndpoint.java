@@ -20,6 +20,7 @@ import io.tablelog.core.service.TableNames;
 import io.tablelog.core.unit.Units;
 import io.tablelog.iceberg.IcebergCatalog;
 import io.tablelog.iceberg.TableReference;
+import io.tablelog.iceberg.export.ReaderProfile;
 import io.tablelog.iceberg.export.ReaderRules;
 import io.tablelog.iceberg.metadata.CatalogNames;
 import io.tablelog.iceberg.plan.PlannedTable;
@@ -336,14 +337,10 @@ public final class IcebergEndpoint {
   private CompletableFuture<HttpResponse> loadTable(HttpRequest request) {
     String staleness = request.headers().get(MAX_STALENESS_HEADER);
     Duration maxStaleness = staleness == null ? Duration.ZERO : Units.parseDuration(staleness);
-    String clientVersion = Strings.nullToEmpty(request.headers().get("X-Client-Version"));
+    ReaderProfile reader = getReader(request);
     return catalog
-        .loadTable(getReference(request), icebergFormat, maxStaleness, request.context())
-        .thenApply(
-            response ->
-                acceptsAllFiles(request)
-                    ? response
-                    : ReaderRules.adaptResponse(response, clientVersion))
+        .loadTable(getReference(request), icebergFormat, reader, maxStaleness, request.context())
+        .thenApply(response -> ReaderRules.adaptResponse(response, reader))
         .thenApply(
             response ->
                 isPyiceberg(request)
@@ -363,8 +360,9 @@ public final class IcebergEndpoint {
         .anyMatch(name -> Strings.nullToEmpty(request.headers().get(name)).startsWith("PyIceberg"));
   }
 
-  private static boolean acceptsAllFiles(HttpRequest request) {
-    return "true".equals(request.headers().get(ReaderRules.EXEMPTION_HEADER));
+  private static ReaderProfile getReader(HttpRequest request) {
+    return ReaderProfile.parseHeaders(
+        name -> String.join(",", request.headers().getValuesList(name)));
   }
 
   private static CompletableFuture<HttpResponse> describeCatalog(List<String> endpoints) {
@@ -393,13 +391,13 @@ public final class IcebergEndpoint {
 
   private CompletableFuture<HttpResponse> planScan(HttpRequest request) {
     return planner
-        .planScan(getPlannedTable(request), request.body(), request.context())
+        .planScan(getPlannedTable(request), request.body(), getReader(request), request.context())
         .thenApply(IcebergEndpoint::wrapJson);
   }
 
   private CompletableFuture<HttpResponse> fetchTasks(HttpRequest request) {
     return planner
-        .fetchTasks(getPlannedTable(request), request.body(), request.context())
+        .fetchTasks(getPlannedTable(request), request.body(), getReader(request), request.context())
         .thenApply(IcebergEndpoint::wrapJson);
   }
 
@@ -418,7 +416,9 @@ public final class IcebergEndpoint {
     checkArgument(
         getReference(request).selector().isEmpty(), "A standalone export is always of the head");
     return gate.authorizeAtHead(request.caller(), table, Right.ADMIN)
-        .thenCompose(unused -> catalog.exportTable(table, icebergFormat, acceptsAllFiles(request)))
+        .thenCompose(
+            unused ->
+                catalog.exportTable(table, icebergFormat, getReader(request).acceptsAllFiles()))
         .thenApply(response -> wrapJson(response.json()));
   }
 

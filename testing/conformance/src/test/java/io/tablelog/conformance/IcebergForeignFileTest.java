@@ -96,6 +96,14 @@ class IcebergForeignFileTest extends IcebergAppendFixture {
     assertThat(
             reader.loadTable(table).properties().containsKey("read.parquet.vectorization.enabled"))
         .isEqualTo(isEarlierRelease);
+    IcebergReader planner =
+        new IcebergReader(
+            openCatalog(server, "/iceberg", Map.of("header.X-Tablelog-Reader", "server-planning")));
+    if (isEarlierRelease) {
+      assertThatThrownBy(() -> planner.readRows(table)).hasMessageContaining("compact --all");
+    } else {
+      assertThat(planner.readRows(table)).hasSize(2);
+    }
   }
 
   @Test

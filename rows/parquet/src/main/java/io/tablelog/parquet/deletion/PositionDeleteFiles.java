@@ -2,6 +2,7 @@ package io.tablelog.parquet.deletion;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableSortedMap;
 import io.tablelog.client.internal.support.ScratchDirectory;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
@@ -86,18 +88,25 @@ public final class PositionDeleteFiles {
 
   /** Returns the delete file of the data file at {@code dataLocation}. */
   public static byte[] encodeFile(String dataLocation, RoaringBitmap positions) {
-    byte[] path = dataLocation.getBytes(UTF_8);
+    return encodeFile(ImmutableSortedMap.of(dataLocation, positions));
+  }
+
+  /** Returns one delete file for several data files, in the order of their locations. */
+  public static byte[] encodeFile(SortedMap<String, RoaringBitmap> positionsByLocation) {
     RowBatch batch = new RowBatch(SCHEMA.getColumns());
     try (var scratch = new ScratchDirectory(WriterOptions.DEFAULT.temporaryDirectory())) {
       FileEncoder encoder = new FileEncoder(SCHEMA, scratch::getPath);
-      for (IntIterator iterator = positions.getIntIterator(); iterator.hasNext(); ) {
-        batch.clearRows();
-        while (iterator.hasNext() && batch.getRowCount() < RowBatch.TARGET_ROW_COUNT) {
-          ((BinaryVector) batch.getColumn(0)).appendBytes(path, 0, path.length);
-          ((LongVector) batch.getColumn(1)).appendLong(iterator.next());
-          batch.finishRows(1);
+      for (Map.Entry<String, RoaringBitmap> vector : positionsByLocation.entrySet()) {
+        byte[] path = vector.getKey().getBytes(UTF_8);
+        for (IntIterator iterator = vector.getValue().getIntIterator(); iterator.hasNext(); ) {
+          batch.clearRows();
+          while (iterator.hasNext() && batch.getRowCount() < RowBatch.TARGET_ROW_COUNT) {
+            ((BinaryVector) batch.getColumn(0)).appendBytes(path, 0, path.length);
+            ((LongVector) batch.getColumn(1)).appendLong(iterator.next());
+            batch.finishRows(1);
+          }
+          encoder.writeBatch(batch);
         }
-        encoder.writeBatch(batch);
       }
       return encoder.finishBytes();
     } catch (IOException failure) {

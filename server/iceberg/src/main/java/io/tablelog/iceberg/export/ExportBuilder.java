@@ -2,8 +2,11 @@ package io.tablelog.iceberg.export;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.Partition;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.ExportSegment;
@@ -19,10 +22,12 @@ import io.tablelog.iceberg.metadata.ManifestEncoder;
 import io.tablelog.iceberg.metadata.SnapshotHistory;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Writes the manifests and the manifest list of one version. Blocks, but not for the writes. */
 final class ExportBuilder {
@@ -53,10 +58,8 @@ final class ExportBuilder {
     this.output = output;
     this.layout = table.createLayout(header.getDefinition());
     this.statistics = selectStatistics(layout.getDefinition(), header.getFileCount());
-    ExportResources resources = table.resources();
     this.encoder = new ManifestEncoder(layout, version, output);
-    this.recentWriter =
-        new SegmentWriter(encoder, resources.vectors(), this::findMisreadFile, Runnable::run);
+    this.recentWriter = new SegmentWriter(encoder, table, this::findMisreadFile, Runnable::run);
   }
 
   /**
@@ -91,18 +94,13 @@ final class ExportBuilder {
   /** Writes every manifest. */
   Export exportAll() {
     return finishExport(
-        createRewriter(this::findMisreadFile).writeAll(),
-        List.of(),
-        ExportSegment.getDefaultInstance());
+        createRewriter(this::findMisreadFile, Set.of()).writeAll(), List.of(), List.of());
   }
 
   /** Writes every manifest of a table whose later snapshots must allow changelogs. */
   Export exportStandalone() {
     return finishExport(
-        createRewriter(this::findMisreadFile).writeAll(),
-        List.of(),
-        ExportSegment.getDefaultInstance(),
-        false);
+        createRewriter(this::findMisreadFile, Set.of()).writeAll(), List.of(), List.of(), false);
   }
 
   /**
@@ -121,32 +119,35 @@ final class ExportBuilder {
     if (ExportedTable.isReplayable(entries, throughVersion - afterVersion)) {
       Set<DataFile> changedFiles = new TreeSet<>(other.recentFiles());
       Set<DataFile> addedFiles = new TreeSet<>();
+      HotPartitions hotPartitions = new HotPartitions();
       for (Entry entry : entries) {
         for (DataFile removed : table.loadFiles(entry.getData().getRemoved())) {
           changedFiles.add(removed);
           addedFiles.remove(removed);
         }
-        for (DataFile added : table.loadFiles(entry.getData().getAdded())) {
+        Iterable<DataFile> files = table.loadFiles(entry.getData().getAdded());
+        hotPartitions.countCommit(files);
+        for (DataFile added : files) {
           changedFiles.add(added);
           addedFiles.add(added);
         }
       }
       if (throughVersion == header.getVersion()) {
-        table.resources().vectors().convertNewVectors(addedFiles, layout);
+        convertNewVectors(addedFiles);
       }
       changedFiles.forEach(file -> changedIndexes.set(other.findSegment(file)));
-      rewriter = createRewriter(other, changedFiles);
+      rewriter = createRewriter(other, changedFiles, hotPartitions.listPartitions());
     } else {
       changedIndexes.set(0, other.segments().size());
-      rewriter = createRewriter(this::findMisreadFile);
+      rewriter = createRewriter(this::findMisreadFile, Set.of());
     }
     List<ExportSegment> segments = rewriter.rewriteSegments(other.segments(), changedIndexes, true);
-    return finishExport(segments, List.of(), ExportSegment.getDefaultInstance());
+    return finishExport(segments, List.of(), List.of());
   }
 
   /**
    * Applies the {@code entries} since {@code previous}. Only a segment that loses a file is
-   * rewritten, and added files become recent files.
+   * rewritten, and the small one of a hot partition. The other added files become recent files.
    */
   Export appendChanges(Export previous, List<Entry> entries) {
     if (!layout.canReuseManifestsOf(previous.layout())) {
@@ -160,18 +161,16 @@ final class ExportBuilder {
           changedIndexes.set(previous.findSegment(removed));
         }
       }
-      table
-          .loadFiles(entry.getData().getAdded())
-          .forEach(file -> recentFiles.add(statistics.projectFile(file)));
+      table.loadFiles(entry.getData().getAdded()).forEach(recentFiles::add);
     }
     // Beside a sequencer, a listing would delay every load, and rarely find a delete file.
     if (entries.stream()
             .noneMatch(
                 entry -> entry.getMembersCount() > 0 && entry.getData().getReplacedFileCount() > 0)
         || recentFiles.size() > MAX_UNLISTED_FILE_COUNT) {
-      table.resources().vectors().convertNewVectors(recentFiles, layout);
+      convertNewVectors(recentFiles);
     }
-    // The recent files share one manifest, and so one partition specification.
+    // The recent files share manifests, and so one partition specification.
     if (layout.getSpecs().size() > 1
         && recentFiles.stream().mapToInt(file -> layout.getSpec(file).specId()).distinct().count()
             > 1) {
@@ -182,28 +181,70 @@ final class ExportBuilder {
           .filter(file -> !file.hasPartitionSpec(layout.getDefinition().getPartitionSpec()))
           .forEach(file -> changedIndexes.set(previous.findSegment(file)));
     }
-    SegmentRewriter rewriter = createRewriter(previous, new TreeSet<>(recentFiles));
+    Set<Partition> hotPartitions = previous.listHotPartitions();
+    recentFiles.stream()
+        .filter(file -> hotPartitions.stream().anyMatch(file::isInPartition))
+        .mapToInt(previous::findSegment)
+        .filter(
+            index ->
+                previous.segments().get(index).getData().getFileCount()
+                    < SegmentRewriter.MIN_TARGET_FILE_COUNT)
+        .forEach(changedIndexes::set);
+    SegmentRewriter rewriter = createRewriter(previous, new TreeSet<>(recentFiles), hotPartitions);
     recentFiles.removeIf(
         file -> !changedIndexes.isEmpty() && changedIndexes.get(previous.findSegment(file)));
     List<ExportSegment> segments =
         rewriter.rewriteSegments(previous.segments(), changedIndexes, false);
     // The copy keeps the decoded entries, which the files are views of, from staying in memory.
-    return finishExport(segments, FileList.of(recentFiles), previous.recentManifests());
+    List<DataFile> files =
+        FileList.of(table.completeFiles(header.getVersion(), List.copyOf(recentFiles), statistics));
+    return finishExport(segments, files, writeRecentFiles(files, hotPartitions, previous));
   }
 
-  private SegmentRewriter createRewriter(Export earlier, Set<DataFile> newFiles) {
+  /** A manifest's range of partitions must not span a hot one, whose readers would open it. */
+  private List<ExportSegment> writeRecentFiles(
+      List<DataFile> files, Set<Partition> hotPartitions, Export previous) {
+    List<Partition> boundaries = hotPartitions.stream().sorted().toList();
+    ListMultimap<Integer, DataFile> filesByRange =
+        Multimaps.index(
+            files,
+            file -> {
+              int index = Collections.binarySearch(boundaries, file.getPartition());
+              return index >= 0 ? 2 * index + 1 : 2 * (-index - 1);
+            });
+    return IntStream.rangeClosed(0, 2 * boundaries.size())
+        .mapToObj(
+            range ->
+                recentWriter.writeSegment(
+                    filesByRange.get(range),
+                    range < previous.recentManifests().size()
+                        ? previous.recentManifests().get(range)
+                        : ExportSegment.getDefaultInstance()))
+        .toList();
+  }
+
+  private void convertNewVectors(Set<DataFile> addedFiles) {
+    if (!table.sharesDeleteObjects()) {
+      table.resources().vectors().convertNewVectors(addedFiles, layout, output::countOtherWrite);
+    }
+  }
+
+  private SegmentRewriter createRewriter(
+      Export earlier, Set<DataFile> newFiles, Set<Partition> hotPartitions) {
     EarlierSearch search =
         new EarlierSearch(earlier.history().getCurrent().getMisreadFile(), newFiles);
-    return createRewriter(files -> search.searchFiles(files, this::findMisreadFile));
+    return createRewriter(files -> search.searchFiles(files, this::findMisreadFile), hotPartitions);
   }
 
-  private SegmentRewriter createRewriter(Function<List<DataFile>, MisreadFile> search) {
+  private SegmentRewriter createRewriter(
+      Function<List<DataFile>, MisreadFile> search, Set<Partition> hotPartitions) {
     ExportResources resources = table.resources();
     return new SegmentRewriter(
         table,
         header,
         statistics,
-        new SegmentWriter(encoder, resources.vectors(), search, resources.threads().encoders()));
+        new SegmentWriter(encoder, table, search, resources.threads().encoders()),
+        hotPartitions);
   }
 
   private MisreadFile findMisreadFile(List<DataFile> files) {
@@ -219,18 +260,20 @@ final class ExportBuilder {
   }
 
   private Export finishExport(
-      List<ExportSegment> segments, List<DataFile> recentFiles, ExportSegment reusableManifests) {
-    return finishExport(segments, recentFiles, reusableManifests, true);
+      List<ExportSegment> segments,
+      List<DataFile> recentFiles,
+      List<ExportSegment> recentManifests) {
+    return finishExport(segments, recentFiles, recentManifests, true);
   }
 
   private Export finishExport(
       List<ExportSegment> segments,
       List<DataFile> recentFiles,
-      ExportSegment reusableManifests,
+      List<ExportSegment> recentManifests,
       boolean refusesChangelogs) {
-    ExportSegment recentManifests = recentWriter.writeSegment(recentFiles, reusableManifests);
+
     List<ExportSegment> allManifests = new ArrayList<>(segments);
-    allManifests.add(recentManifests);
+    allManifests.addAll(recentManifests);
     ExportSnapshot snapshot =
         SnapshotHistory.writeSnapshot(header, layout, allManifests, refusesChangelogs, output);
     SnapshotHistory nextHistory = history.addSnapshot(snapshot, layout, table::readTimestampMs);

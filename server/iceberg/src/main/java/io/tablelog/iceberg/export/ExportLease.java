@@ -19,6 +19,9 @@ import java.time.Duration;
  * it protects becomes garbage at a known time, however long the dashboards run.
  */
 record ExportLease(ExportedTable table, long id, long openedNanos, Duration period) {
+  /** The period of a lease for loads or plans. */
+  static final Duration LOAD_PERIOD = Duration.ofMinutes(10);
+
   /** A snapshot stays readable for this long after its load. */
   private static final Duration READ_TIME = Duration.ofHours(1);
 
@@ -44,15 +47,19 @@ record ExportLease(ExportedTable table, long id, long openedNanos, Duration peri
   }
 
   /** The objects form an upload that no commit consumes, so cleanup deletes them with the lease. */
-  ExportFiles createOutput() {
-    return table.createOutput(new Upload(id, 1).createMetadataKey(""));
+  String getKeyPrefix() {
+    return new Upload(id, 1).createMetadataKey("");
   }
 
   /**
    * The upload's number is {@code version + 1}, by which erasure finds an old version's objects.
    */
-  ExportFiles createVersionOutput(long version) {
-    return table.createOutput(new Upload(id, version + 1).createMetadataKey(""));
+  String getVersionKeyPrefix(long version) {
+    return new Upload(id, version + 1).createMetadataKey("");
+  }
+
+  ExportFiles createOutput() {
+    return table.createOutput(getKeyPrefix());
   }
 
   /** Starts to close a lease whose objects no client has seen. If that fails, it expires. */

@@ -3,6 +3,7 @@ package io.tablelog.iceberg.export;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.StatisticsPolicy;
 import io.tablelog.core.schema.TableDefinition;
@@ -18,12 +19,18 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides when to merge a table's commits into its base export, and does so. Thread-safe. */
+/**
+ * Decides when to merge a table's commits into its base export, and does so. It publishes only what
+ * a load has asked for. Thread-safe.
+ */
 final class ExportPublisher {
   private static final Logger LOG = LoggerFactory.getLogger(ExportPublisher.class);
 
   /** Until a publication, each load writes the added files again, and each reader parses them. */
-  private static final int MAX_UNPUBLISHED_FILE_COUNT = 1_000;
+  private static final int MAX_RECENT_FILE_COUNT = 1_000;
+
+  /** Until a publication, the first load on each server replays these changes. */
+  private static final int MAX_CHANGED_FILE_COUNT = 100_000;
 
   private static final Duration MAX_INTERVAL = Duration.ofMinutes(1);
 
@@ -38,6 +45,7 @@ final class ExportPublisher {
 
   private final ExportedTable table;
   private final ExportRegistry registry;
+  private final ExportPacer pacer;
   private CompletableFuture<Void> running = completedFuture(null);
   private long checkedNanos;
 
@@ -48,21 +56,29 @@ final class ExportPublisher {
   private long notDueNanos;
   private long pauseEndNanos;
 
-  ExportPublisher(ExportedTable table, ExportRegistry registry) {
+  ExportPublisher(ExportedTable table, ExportRegistry registry, ExportPacer pacer) {
+    this.pacer = pacer;
     this.table = table;
     this.registry = registry;
     this.pauseEndNanos = table.getNanoTime();
     this.checkedNanos = pauseEndNanos - CHECK_INTERVAL.toNanos();
   }
 
+  /**
+   * Returns whether the base export may lack a version that the loads of {@code served} asked for.
+   */
+  boolean mayLack(ServedExport served) {
+    return baseVersion < getRequestedVersion(served);
+  }
+
   /** Starts a publication in the background if one is due. */
-  synchronized void publishIfDue(TableState head) {
+  synchronized void publishIfDue(TableState head, ServedExport served) {
     if (running.isDone()
         && table.hasElapsed(checkedNanos, CHECK_INTERVAL)
-        && (head.getVersion() > baseVersion || registry.isExpiring(head))) {
+        && (mayLack(served) || registry.isExpiring(head))) {
       checkedNanos = table.getNanoTime();
       running =
-          startTask(() -> checkAndPublish(head))
+          startTask(() -> checkAndPublish(head, served))
               .exceptionallyCompose(
                   failure -> {
                     LOG.warn(
@@ -77,52 +93,71 @@ final class ExportPublisher {
   /** Starts a publication, or returns the running task, after which the caller may need another. */
   synchronized CompletableFuture<Void> publishNow() {
     if (running.isDone()) {
-      running = startTask(this::publishExport);
+      running = startTask(() -> publishExport(Long.MAX_VALUE));
     }
     return running;
   }
 
-  /**
-   * Returns whether a publication that has been due since {@code dueNanos} is this server's job.
-   */
-  boolean mayPublish(TableState head, long dueNanos) {
-    return registry.isPreferredPublisher(head) || table.hasElapsed(dueNanos, TAKEOVER_DELAY);
+  private static long getRequestedVersion(ServedExport served) {
+    return served.export().getVersion() + (served.largeCommitTime().isPresent() ? 1 : 0);
   }
 
   private CompletableFuture<Void> startTask(Runnable task) {
     return CompletableFuture.runAsync(task, table.resources().threads().publications());
   }
 
-  private void checkAndPublish(TableState head) {
-    Optional<Export> base = registry.findExport(head);
-    long version = base.map(Export::getVersion).orElse(head.getVersion());
+  private void checkAndPublish(TableState head, ServedExport served) {
+    long requestedVersion = getRequestedVersion(served);
+    long version = registry.findExport(head).map(Export::getVersion).orElse(requestedVersion);
     if (version != baseVersion || !isBehind) {
       caughtUpNanos = table.getNanoTime();
       notDueNanos = caughtUpNanos;
     }
     baseVersion = version;
-    isBehind = version < head.getVersion();
-    if (!registry.isExpiring(head) && !(isBehind && isDue(base.orElseThrow(), head))) {
+    isBehind = version < requestedVersion;
+    if (registry.isExpiring(head) || (isBehind && served.largeCommitTime().isPresent())) {
+      publishExport(Long.MAX_VALUE);
+    } else if (!isBehind || !isDue(served.export())) {
       notDueNanos = table.getNanoTime();
-    } else if (mayPublish(head, notDueNanos)) {
-      publishExport();
+    } else if (registry.isPreferredPublisher(head)
+        || table.hasElapsed(notDueNanos, TAKEOVER_DELAY)) {
+      // The vectors of a loaded version have been read or converted.
+      publishExport(requestedVersion);
     }
   }
 
-  private boolean isDue(Export base, TableState head) {
-    List<Entry> entries = table.readEntries(base.getVersion(), head.getVersion());
-    if (LargeCommits.countSmallEntries(table, base, entries)
-        < head.getVersion() - base.getVersion()) {
+  private boolean isDue(Export loaded) {
+    if (!table.hasElapsed(pauseEndNanos, Duration.ZERO)) {
+      return false;
+    }
+    if (loaded.recentFiles().size() >= MAX_RECENT_FILE_COUNT
+        || table.hasElapsed(caughtUpNanos, MAX_INTERVAL)) {
       return true;
     }
-    return table.hasElapsed(pauseEndNanos, Duration.ZERO)
-        && (ExportedTable.countChangedFiles(entries) >= MAX_UNPUBLISHED_FILE_COUNT
-            || table.hasElapsed(caughtUpNanos, MAX_INTERVAL));
+    List<Entry> entries = table.readEntries(baseVersion, loaded.getVersion());
+    return entries.size() < loaded.getVersion() - baseVersion
+        || ExportedTable.countChangedFiles(entries) >= MAX_CHANGED_FILE_COUNT;
   }
 
-  private void publishExport() {
+  /** Publishes the head, or {@code maxVersion} if the base export can be brought to that. */
+  private void publishExport(long maxVersion) {
     long startNanos = table.getNanoTime();
-    registry.replaceExport(this::exportVersions);
+    registry.replaceExport(
+        (previous, head, output) -> {
+          boolean reachesMaxVersion =
+              previous.filter(base -> base.getVersion() < maxVersion).isPresent()
+                  && maxVersion < head.getVersion()
+                  && maxVersion >= head.getHeader().getRetention().getVersion();
+          List<Export> exports =
+              exportVersions(
+                  previous,
+                  reachesMaxVersion ? table.readHeader(maxVersion) : head.getHeader(),
+                  output);
+          if (maxVersion < Long.MAX_VALUE) {
+            pacer.recordExport(output.getWriteCount());
+          }
+          return exports;
+        });
     long elapsedNanos = table.getNanoTime() - startNanos;
     pauseEndNanos =
         table.getNanoTime() + Math.min(PAUSE_RATIO * elapsedNanos, MAX_INTERVAL.toNanos());
@@ -133,34 +168,36 @@ final class ExportPublisher {
   }
 
   private List<Export> exportVersions(
-      Optional<Export> previous, TableState head, ExportFiles output) {
+      Optional<Export> previous, TableHeader target, ExportFiles output) {
     if (previous.isEmpty()) {
       table.invalidateDeleteFiles();
     }
-    long firstVersion = VersionSteps.selectFirstVersion(head.getHeader());
+    long firstVersion =
+        table.differsFromPublishedExport()
+            ? target.getVersion()
+            : VersionSteps.selectFirstVersion(target);
     Export first =
         previous.orElseGet(
             () ->
                 new ExportBuilder(table, firstVersion, SnapshotHistory.EMPTY, output).exportAll());
-    if (first.getVersion() == head.getVersion()) {
+    if (first.getVersion() == target.getVersion()) {
       return List.of(first);
     }
-    List<Entry> entries = table.readEntries(first.getVersion(), head.getVersion() - 1);
+    List<Entry> entries = table.readEntries(first.getVersion(), target.getVersion() - 1);
     List<Export> exports =
         new ArrayList<>(
             new VersionSteps(table, output)
                 .exportEach(first, VersionSteps.canExportEach(entries) ? entries : List.of()));
     Export last = exports.get(exports.size() - 1);
-    ExportBuilder builder = new ExportBuilder(table, head.getVersion(), last.history(), output);
+    ExportBuilder builder = new ExportBuilder(table, target.getVersion(), last.history(), output);
     exports.add(
-        namesMoreStatistics(head, first) ? builder.exportAll() : builder.mergeChanges(last));
+        namesMoreStatistics(target, first) ? builder.exportAll() : builder.mergeChanges(last));
     return exports;
   }
 
   /** Returns whether the table's properties now ask for statistics that {@code export} may lack. */
-  private static boolean namesMoreStatistics(TableState head, Export export) {
-    TableDefinition definition =
-        TableDefinitionCodec.decodeDefinition(head.getHeader().getDefinition());
+  private static boolean namesMoreStatistics(TableHeader header, Export export) {
+    TableDefinition definition = TableDefinitionCodec.decodeDefinition(header.getDefinition());
     return !StatisticsPolicy.listFieldIds(export.layout().getDefinition(), 0)
         .containsAll(StatisticsPolicy.listFieldIds(definition, 0));
   }

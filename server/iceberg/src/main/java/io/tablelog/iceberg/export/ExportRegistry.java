@@ -11,8 +11,8 @@ interface ExportRegistry {
   @FunctionalInterface
   interface Update {
     /**
-     * Returns {@code previous}, if there is one, and then each new export up to that of {@code
-     * head}.
+     * Returns {@code previous}, if there is one, and then each new export. None is newer than
+     * {@code head}.
      */
     List<Export> exportVersions(Optional<Export> previous, TableState head, ExportFiles output);
   }

@@ -37,8 +37,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** One table in one Iceberg format, and the reads that its exports need. The reads block. */
-public record ExportedTable(ExportResources resources, String name, int icebergFormat) {
+/**
+ * One table in one Iceberg format, and the reads that its exports need. The reads block.
+ *
+ * @param sharesDeleteObjects whether one object may hold the vectors of many data files
+ */
+public record ExportedTable(
+    ExportResources resources, String name, int icebergFormat, boolean sharesDeleteObjects) {
   /** Beyond either limit, comparing every segment with the index is cheaper than a replay. */
   private static final int MAX_REPLAYED_ENTRY_COUNT = 10_000;
 
@@ -51,6 +56,15 @@ public record ExportedTable(ExportResources resources, String name, int icebergF
 
   static long countChangedFiles(List<Entry> entries) {
     return entries.stream().mapToLong(ExportedTable::countChangedFiles).sum();
+  }
+
+  /**
+   * Returns whether the log's export in this Iceberg format has another encoding. Each server then
+   * keeps its own export, under leases that pin no earlier version. So erasure finds its objects
+   * only if it exports no such version.
+   */
+  public boolean differsFromPublishedExport() {
+    return sharesDeleteObjects && icebergFormat == 2;
   }
 
   /** Throws unless the table in {@code head} exists and can have this Iceberg format. */
@@ -137,6 +151,16 @@ public record ExportedTable(ExportResources resources, String name, int icebergF
             state ->
                 state.files().scanFiles(BoundPredicate.ALWAYS_TRUE, selection, token, byteCount))
         .join();
+  }
+
+  /** Returns the live {@code files} of {@code version} with exactly the selected statistics. */
+  List<DataFile> completeFiles(long version, List<DataFile> files, StatisticsSelection selection) {
+    return getEngine()
+        .runAtVersion(version, state -> state.files().completeFiles(files, selection))
+        .join()
+        .stream()
+        .map(selection::projectFile)
+        .toList();
   }
 
   long readTimestampMs(long version) {

@@ -2,17 +2,22 @@ package io.tablelog.iceberg.export;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.state.ExportKeys;
 import io.tablelog.core.state.TableState;
-import io.tablelog.iceberg.export.ServedExport.LargeCommit;
 import io.tablelog.iceberg.metadata.ExportFiles;
 import io.tablelog.iceberg.metadata.LoadResponse;
 import io.tablelog.iceberg.metadata.MetadataEncoder;
 import io.tablelog.iceberg.metadata.SnapshotHistory;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -21,19 +26,27 @@ import org.jspecify.annotations.Nullable;
  * not wait for the writes of the one before, so a load waits for one round of writes. Thread-safe.
  */
 final class HeadExporter {
-  private static final Duration LEASE_PERIOD = Duration.ofMinutes(10);
+  /** The number of changed vectors, on which the delay depends, grows during the wait. */
+  private static final Duration MAX_WAIT_STEP = Duration.ofSeconds(1);
 
   private final ExportedTable table;
   private final ExportRegistry registry;
+  private final ExportPacer pacer;
   private volatile Optional<ServedExport> newest = Optional.empty();
   private CompletableFuture<Optional<ServedExport>> running = completedFuture(Optional.empty());
 
   /** Only the running update uses this. */
   private @Nullable ExportLease lease;
 
-  HeadExporter(ExportedTable table, ExportRegistry registry) {
+  HeadExporter(ExportedTable table, ExportRegistry registry, ExportPacer pacer) {
+    this.pacer = pacer;
     this.table = table;
     this.registry = registry;
+  }
+
+  /** Returns the newest export for which a load has asked. */
+  Optional<ServedExport> findNewest() {
+    return newest;
   }
 
   /**
@@ -51,15 +64,58 @@ final class HeadExporter {
           table.resources().scheduler());
     }
     running =
-        CompletableFuture.supplyAsync(
-            () -> updateExport(head), table.resources().threads().requests());
+        Futures.repeatStep(() -> waitForPacer(head))
+            .thenApplyAsync(unused -> updateExport(head), table.resources().threads().requests());
     return running;
+  }
+
+  /** Yields whether it has waited, and may have to wait again. */
+  private CompletableFuture<Boolean> waitForPacer(TableState head) {
+    if (!pacer.hasDebt()) {
+      return completedFuture(false);
+    }
+    return CompletableFuture.supplyAsync(
+            () -> pacer.getDelay(countChangedVectors(head)), table.resources().threads().requests())
+        .thenCompose(
+            delay ->
+                delay.isZero()
+                    ? completedFuture(false)
+                    : table
+                        .resources()
+                        .scheduler()
+                        .completeAfter(Comparators.min(delay, MAX_WAIT_STEP))
+                        .thenApply(unused -> true));
+  }
+
+  private int countChangedVectors(TableState confirmed) {
+    long version = getNewestState(confirmed).getVersion();
+    long exportedVersion = newest.map(served -> served.export().getVersion()).orElse(version);
+    Set<Long> pathHashes = new HashSet<>();
+    for (Entry entry : table.readEntries(exportedVersion, version)) {
+      if (entry.getData().getReplacedFileCount() > 0) {
+        for (DataFile file : table.loadFiles(entry.getData().getAdded())) {
+          if (ExportKeys.hasDeleteFile(file)) {
+            pathHashes.add(file.computePathHash());
+          }
+        }
+      }
+    }
+    return pathHashes.size();
+  }
+
+  private TableState getNewestState(TableState confirmed) {
+    return table
+        .getEngine()
+        .findState()
+        .filter(known -> known.getSequence() > confirmed.getSequence())
+        .orElse(confirmed);
   }
 
   private boolean isCurrent(ServedExport served, TableState head) {
     return isReusable(served, head)
         && served.retainedVersion() >= head.getHeader().getRetention().getVersion()
-        && (served.export().getVersion() >= head.getVersion() || served.largeCommit().isPresent());
+        && (served.export().getVersion() >= head.getVersion()
+            || served.largeCommitTime().isPresent());
   }
 
   private boolean isReusable(ServedExport served, TableState head) {
@@ -69,15 +125,10 @@ final class HeadExporter {
   }
 
   private Optional<ServedExport> updateExport(TableState confirmed) {
-    TableState head =
-        table
-            .getEngine()
-            .findState()
-            .filter(known -> known.getSequence() > confirmed.getSequence())
-            .orElse(confirmed);
+    TableState head = getNewestState(confirmed);
     table.checkState(head);
     while (lease == null || !lease.isUsable(head)) {
-      lease = ExportLease.openLease(table, LEASE_PERIOD);
+      lease = ExportLease.openLease(table, ExportLease.LOAD_PERIOD);
       // The lease protects no base export that was superseded before it opened.
       head = table.confirmHead();
     }
@@ -95,7 +146,8 @@ final class HeadExporter {
     Export previous = reusable.map(ServedExport::export).orElse(base);
     List<Entry> entries = table.readEntries(previous.getVersion(), head.getVersion());
     int smallCount = LargeCommits.countSmallEntries(table, previous, entries);
-    if (smallCount == entries.size() && previous.getVersion() + smallCount < head.getVersion()) {
+    if ((smallCount == entries.size() || table.differsFromPublishedExport())
+        && previous.getVersion() + smallCount < head.getVersion()) {
       return Optional.empty();
     }
     ExportFiles output = lease.createOutput();
@@ -109,6 +161,7 @@ final class HeadExporter {
             .retainReadableSnapshots();
     LoadResponse response =
         new MetadataEncoder(export.layout(), head.getHeader(), history).writeReadOnlyTable(output);
+    pacer.recordExport(output.getWriteCount());
     CompletableFuture<?> previousWrites =
         reusable.map(ServedExport::response).orElse(completedFuture(response));
     return Optional.of(
@@ -117,7 +170,7 @@ final class HeadExporter {
             lease,
             generation,
             retainedVersion,
-            entries.stream().skip(smallCount).findFirst().map(this::describeLargeCommit),
+            entries.stream().skip(smallCount).findFirst().map(this::readCommitTime),
             CompletableFuture.allOf(previousWrites, output.awaitWrites())
                 .thenApply(unused -> response)));
   }
@@ -127,7 +180,8 @@ final class HeadExporter {
       Export base, Export previous, List<Entry> entries, ExportFiles output) {
     long version = previous.getVersion() + entries.size();
     boolean exportsEach =
-        !previous.history().endsWithGap()
+        !table.differsFromPublishedExport()
+            && !previous.history().endsWithGap()
             && version - base.getVersion() < SnapshotHistory.MAX_SNAPSHOT_COUNT
             && VersionSteps.canExportEach(entries);
     return exportsEach || entries.isEmpty()
@@ -136,8 +190,7 @@ final class HeadExporter {
             .appendChanges(previous, entries);
   }
 
-  private LargeCommit describeLargeCommit(Entry entry) {
-    return new LargeCommit(
-        Instant.ofEpochMilli(table.readTimestampMs(entry.getVersion())), table.getNanoTime());
+  private Instant readCommitTime(Entry entry) {
+    return Instant.ofEpochMilli(table.readTimestampMs(entry.getVersion()));
   }
 }

@@ -48,8 +48,14 @@ final class LargeCommits {
 
   private static boolean isLargeChange(ExportedTable table, Entry entry, long tableFileCount) {
     DataChange change = entry.getData();
-    if (ExportedTable.countChangedFiles(entry) > MAX_CHANGED_FILE_COUNT
-        || change.getReplacedFileCount() > MAX_VECTOR_COUNT
+    if (ExportedTable.countChangedFiles(entry) > MAX_CHANGED_FILE_COUNT) {
+      return true;
+    }
+    // A sequencer's groups follow each other faster than publications can.
+    if (entry.getMembersCount() > 0) {
+      return false;
+    }
+    if (change.getReplacedFileCount() > MAX_VECTOR_COUNT
         || change.getAdded().getDeletedRowCount() > MAX_DELETED_ROW_COUNT) {
       return true;
     }

@@ -19,6 +19,7 @@ import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Type;
 import io.tablelog.core.schema.Value;
 import io.tablelog.core.state.MigrationSources;
+import io.tablelog.iceberg.metadata.IcebergLayout;
 import io.tablelog.iceberg.metadata.MappedNames;
 import io.tablelog.iceberg.metadata.MisreadFiles;
 import io.tablelog.parquet.format.ExactFileNames;
@@ -96,10 +97,7 @@ public final class MisreadFileSearch {
       TableHeader header,
       int icebergFormat) {
     Collection<Field> fields = definition.getSchema().getFieldsById().values();
-    boolean hasCollections =
-        fields.stream()
-            .map(Field::type)
-            .anyMatch(type -> type instanceof ListType || type instanceof MapType);
+    boolean hasCollections = hasCollections(definition);
     List<Field> filteredFields =
         fields.stream()
             .filter(field -> field.type().isFloatingPoint() || isTimestamp(field.type()))
@@ -145,6 +143,50 @@ public final class MisreadFileSearch {
             inspectImportedFiles(imported, CONCURRENCY, target),
             inspectImportedFiles(footers, FOOTER_CONCURRENCY, target),
             inspectFiles(written, CONCURRENCY, target)));
+  }
+
+  /**
+   * Like {@link #searchFiles}, but finds only the defects of footers, which are all that the
+   * residual filter of a server plan may leave. Blocks.
+   */
+  MisreadFile searchFooters(List<DataFile> files, IcebergLayout layout, TableHeader header) {
+    TableDefinition definition = layout.getDefinition();
+    Target target =
+        new Target(layout.getStore(), definition, new MappedNames(definition), layout.getFormat());
+    boolean hasCollections = hasCollections(definition);
+    List<Field> appendedTimestamps =
+        definition.getSchema().getFieldsById().values().stream()
+            .filter(field -> isTimestamp(field.type()) && mayHaveAppendedFiles(header))
+            .toList();
+    List<Inspection> imported = new ArrayList<>();
+    List<Inspection> written = new ArrayList<>();
+    for (DataFile file : files) {
+      if (file.findUpload() == null) {
+        if (needsFooter(file, header, hasCollections)
+            || (!file.hasFieldIds() && target.names().omitsAnyName())) {
+          imported.add(new Inspection(file, false));
+        }
+      } else if (!ExactFileNames.isExact(file)
+          && appendedTimestamps.stream().anyMatch(field -> mayHaveDefect(file, field, true))) {
+        written.add(new Inspection(file, false));
+      }
+    }
+    return MisreadFiles.findMostSevere(
+        Stream.of(
+            inspectImportedFiles(imported, FOOTER_CONCURRENCY, target),
+            inspectFiles(written, FOOTER_CONCURRENCY, target)));
+  }
+
+  /** Returns false if {@link #searchFooters} would read none of {@code files}. */
+  public static boolean mayNeedFooters(List<DataFile> files) {
+    return files.stream()
+        .anyMatch(file -> file.findUpload() == null || !ExactFileNames.isExact(file));
+  }
+
+  private static boolean hasCollections(TableDefinition definition) {
+    return definition.getSchema().getFieldsById().values().stream()
+        .map(Field::type)
+        .anyMatch(type -> type instanceof ListType || type instanceof MapType);
   }
 
   /**

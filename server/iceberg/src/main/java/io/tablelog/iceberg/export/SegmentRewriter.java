@@ -2,6 +2,7 @@ package io.tablelog.iceberg.export;
 
 import com.google.protobuf.ByteString;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.Partition;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.ExportSegment;
 import io.tablelog.core.format.TableHeader;
@@ -11,6 +12,7 @@ import io.tablelog.core.schema.PartitionSpec;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
@@ -20,7 +22,7 @@ import java.util.function.Predicate;
  * index is sorted by partition, so a segment holds all files of a few adjacent partitions. Blocks.
  */
 final class SegmentRewriter {
-  private static final int MIN_TARGET_FILE_COUNT = 500;
+  static final int MIN_TARGET_FILE_COUNT = 500;
 
   /** A partition with more files than this many targets is split. */
   private static final int MAX_SIZE_RATIO = 4;
@@ -42,12 +44,16 @@ final class SegmentRewriter {
   private final SegmentWriter writer;
   private final Executor scanners;
   private final int targetFileCount;
+  private final Set<Partition> hotPartitions;
 
+  /** Each of {@code hotPartitions} gets segments of its own. */
   SegmentRewriter(
       ExportedTable table,
       TableHeader header,
       StatisticsSelection statistics,
-      SegmentWriter writer) {
+      SegmentWriter writer,
+      Set<Partition> hotPartitions) {
+    this.hotPartitions = hotPartitions;
     this.table = table;
     this.version = header.getVersion();
     this.statistics = statistics;
@@ -122,7 +128,7 @@ final class SegmentRewriter {
           files.addAll(page);
           return files.size() <= previous.getData().getFileCount();
         });
-    if (SegmentWriter.hasDataFiles(previous.getData(), files)) {
+    if (!files.isEmpty() && SegmentWriter.hasDataFiles(previous.getData(), files)) {
       return List.of(writer.writeSegment(files, previous));
     }
     // Dashboards mostly read the partitions that streams append to, so those get small manifests.
@@ -133,6 +139,7 @@ final class SegmentRewriter {
   private List<ExportSegment> writeRange(KeyRange range, int minFileCount) {
     List<CompletableFuture<ExportSegment>> segments = new ArrayList<>();
     List<DataFile> buffer = new ArrayList<>();
+    ByteString[] firstKey = {range.firstKey()};
     scanRange(
         range,
         statistics,
@@ -141,12 +148,14 @@ final class SegmentRewriter {
           for (int count = findSplitIndex(buffer, minFileCount);
               count > 0;
               count = findSplitIndex(buffer, minFileCount)) {
-            moveToSegment(buffer.subList(0, count), range, segments);
+            ByteString nextKey = getBoundary(buffer.get(count - 1), buffer.get(count));
+            moveToSegment(buffer.subList(0, count), firstKey[0], range, segments);
+            firstKey[0] = nextKey;
           }
           return true;
         });
     if (!buffer.isEmpty()) {
-      moveToSegment(buffer, range, segments);
+      moveToSegment(buffer, firstKey[0], range, segments);
     }
     return Futures.collectResults(segments).join();
   }
@@ -159,30 +168,58 @@ final class SegmentRewriter {
     if (files.isEmpty()) {
       return 0;
     }
-    PartitionSpec spec = files.get(0).getPartition().getSpec();
+    Partition partition = files.get(0).getPartition();
+    PartitionSpec spec = partition.getSpec();
     for (int index = 1; index < files.size(); index++) {
       DataFile file = files.get(index);
       boolean hasEnoughFiles = index >= minFileCount && index <= files.size() - minFileCount / 2;
+      boolean startsPartition = !file.isInPartition(partition);
+      boolean endsHotPartition = startsPartition && hotPartitions.contains(partition);
+      if (startsPartition) {
+        partition = file.getPartition();
+      }
       if (!file.hasPartitionSpec(spec)
-          || (hasEnoughFiles
-              && (index == MAX_SIZE_RATIO * targetFileCount
-                  || !file.isInPartition(files.get(index - 1).getPartition())))) {
+          || endsHotPartition
+          || (startsPartition && hotPartitions.contains(partition))
+          || (hasEnoughFiles && (index == MAX_SIZE_RATIO * targetFileCount || startsPartition))) {
         return index;
       }
     }
     return 0;
   }
 
+  /** A segment that starts with a partition also gets that partition's later files. */
+  private static ByteString getBoundary(DataFile last, DataFile next) {
+    return next.isInPartition(last.getPartition())
+        ? ByteString.copyFrom(next.getSortKey())
+        : getPartitionKey(next);
+  }
+
+  private static ByteString getPartitionKey(DataFile file) {
+    return ByteString.copyFrom(
+        file.getSortKey(), 0, file.getPartition().toSortKeyPrefix().length + 1);
+  }
+
   private void moveToSegment(
-      List<DataFile> buffer, KeyRange range, List<CompletableFuture<ExportSegment>> segments) {
+      List<DataFile> buffer,
+      ByteString firstKey,
+      KeyRange range,
+      List<CompletableFuture<ExportSegment>> segments) {
     List<DataFile> files = List.copyOf(buffer);
     buffer.clear();
     if (segments.size() >= CONCURRENCY) {
       segments.get(segments.size() - CONCURRENCY).join();
     }
+    ExportSegment previous =
+        range.previous().toBuilder()
+            .setFirstKey(firstKey)
+            .setHotPartition(
+                hotPartitions.contains(files.get(0).getPartition())
+                    ? getPartitionKey(files.get(0))
+                    : ByteString.EMPTY)
+            .build();
     segments.add(
-        CompletableFuture.supplyAsync(
-            () -> writer.writeSegment(files, range.previous()), scanners));
+        CompletableFuture.supplyAsync(() -> writer.writeSegment(files, previous), scanners));
   }
 
   /** Passes pages of growing size to {@code visitor}, for as long as it returns true. */

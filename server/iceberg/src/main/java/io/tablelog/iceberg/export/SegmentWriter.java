@@ -1,23 +1,25 @@
 package io.tablelog.iceberg.export;
 
-import com.google.protobuf.ByteString;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileAttributes;
+import io.tablelog.core.format.DeleteObject;
 import io.tablelog.core.format.ExportManifest;
 import io.tablelog.core.format.ExportSegment;
 import io.tablelog.core.format.MisreadFile;
+import io.tablelog.iceberg.deletes.DeleteEntries;
+import io.tablelog.iceberg.deletes.SharedDeleteWriter;
+import io.tablelog.iceberg.deletes.StoredVector;
+import io.tablelog.iceberg.deletes.VectorConverter;
 import io.tablelog.iceberg.metadata.ManifestEncoder;
-import io.tablelog.iceberg.metadata.VectorConverter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import org.apache.iceberg.DeleteFile;
 
 /** Writes the two manifests of a group of files, and encodes them on {@code executor}. Blocks. */
 record SegmentWriter(
     ManifestEncoder encoder,
-    VectorConverter vectors,
+    ExportedTable table,
     Function<List<DataFile>, MisreadFile> findMisreadFile,
     Executor executor) {
   /** Returns whether {@code manifest} lists exactly {@code files}, whatever their vectors. */
@@ -34,8 +36,7 @@ record SegmentWriter(
     if (sortedFiles.isEmpty()) {
       return ExportSegment.getDefaultInstance();
     }
-    ExportSegment.Builder segment =
-        previous.toBuilder().setFirstKey(ByteString.copyFrom(sortedFiles.get(0).getSortKey()));
+    ExportSegment.Builder segment = previous.toBuilder();
     if (!hasDataFiles(previous.getData(), sortedFiles)) {
       segment.setData(
           CompletableFuture.supplyAsync(
@@ -56,15 +57,37 @@ record SegmentWriter(
     if (previous.getDigest() == digest) {
       return previous;
     }
+    if (table.sharesDeleteObjects()) {
+      SharedDeleteWriter.Result shared =
+          table
+              .resources()
+              .sharedDeletes()
+              .writeVectors(
+                  files, previous.getDeleteObjectsList(), encoder.layout(), encoder.output());
+      return writeManifest(files, shared.vectors())
+          .setDigest(digest)
+          .setByteCount(shared.objects().stream().mapToLong(DeleteObject::getByteCount).sum())
+          .addAllDeleteObjects(shared.objects())
+          .build();
+    }
+    VectorConverter vectors = table.resources().vectors();
     if (previous.getFileCount() > 0) {
       vectors.prefetchByteCounts(files, previous.getKey(), encoder.layout());
     }
-    List<DeleteFile> deleteFiles = vectors.convertVectors(files, encoder.layout());
-    return CompletableFuture.supplyAsync(
-            () -> encoder.writeDeleteFiles(files, deleteFiles), executor)
-        .join()
+    return writeManifest(
+            files,
+            vectors.convertVectors(files, encoder.layout(), encoder.output()::countOtherWrite))
         .setDigest(digest)
         .build();
+  }
+
+  private ExportManifest.Builder writeManifest(List<DataFile> files, List<StoredVector> vectors) {
+    return CompletableFuture.supplyAsync(
+            () ->
+                encoder.writeDeleteFiles(
+                    files, DeleteEntries.describeForManifest(files, vectors, encoder.layout())),
+            executor)
+        .join();
   }
 
   private static long computeDataDigest(List<DataFile> files) {

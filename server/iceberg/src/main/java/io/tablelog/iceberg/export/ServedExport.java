@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param generation that of the base export
  * @param retainedVersion the oldest version that the response may have a snapshot of
- * @param largeCommit the next commit, if only a later base export can have it
+ * @param largeCommitTime the time of the next commit, if only a later base export can have it
  * @param response completes when all objects that it names are stored
  */
 record ServedExport(
@@ -18,9 +18,5 @@ record ServedExport(
     ExportLease lease,
     long generation,
     long retainedVersion,
-    Optional<LargeCommit> largeCommit,
-    CompletableFuture<LoadResponse> response) {
-
-  /** A commit that {@link LargeCommits} found at {@code detectedNanos}. */
-  record LargeCommit(Instant commitTime, long detectedNanos) {}
-}
+    Optional<Instant> largeCommitTime,
+    CompletableFuture<LoadResponse> response) {}

@@ -23,8 +23,6 @@ import java.util.Optional;
 
 /** Keeps the base export in the store and publishes it in the log, for all servers. */
 final class SharedRegistry implements ExportRegistry {
-  /** Grows with each change of the encoding that corrects a reader's result. */
-  private static final int REVISION = 3;
 
   /** Earlier revisions missed some misread files of other writers. */
   private static final int MIN_FOREIGN_FILE_REVISION = 3;
@@ -61,7 +59,7 @@ final class SharedRegistry implements ExportRegistry {
         && exportsByRoot
             .asMap()
             .getOrDefault(getReference(head).getRoot(), Optional.empty())
-            .filter(stored -> stored.revision() < REVISION)
+            .filter(stored -> stored.revision() < getRevision())
             .isPresent();
   }
 
@@ -86,7 +84,8 @@ final class SharedRegistry implements ExportRegistry {
     byteCounts
         .keySet()
         .retainAll(Sets.union(historyKeys.keySet(), new HashSet<>(newest.listKeys())));
-    int revision = Math.min(REVISION, previous.map(StoredExport::revision).orElse(REVISION));
+    int revision =
+        Math.min(getRevision(), previous.map(StoredExport::revision).orElse(getRevision()));
     StoredExport next = new StoredExport(newest, historyKeys, byteCounts, revision);
     PartReference root = writeRoot(next, output);
     output.awaitWrites().join();
@@ -96,9 +95,14 @@ final class SharedRegistry implements ExportRegistry {
         .getPublishExportBuilder()
         .setIcebergFormat(table.icebergFormat())
         .setGeneration(generation)
-        .setVersion(head.getVersion())
+        .setVersion(newest.getVersion())
         .setRoot(root);
     table.resources().committer().commitRecord(table.name(), record).join();
+  }
+
+  /** Grows with each change of the encoding that must reach all objects. */
+  private int getRevision() {
+    return table.sharesDeleteObjects() ? 4 : 3;
   }
 
   private ExportReference getReference(TableState head) {
@@ -164,6 +168,7 @@ final class SharedRegistry implements ExportRegistry {
         export -> export.listKeys().forEach(key -> lastVersions.put(key, export.getVersion())));
     Export newest = exports.get(exports.size() - 1);
     newest.listKeys().forEach(lastVersions::remove);
+    newest.listDeleteObjectKeys().forEach(key -> lastVersions.put(key, Long.MAX_VALUE));
     newest.history().snapshots().stream()
         .filter(ExportSnapshot::hasEmptyManifestKey)
         .forEach(

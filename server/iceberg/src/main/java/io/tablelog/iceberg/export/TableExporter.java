@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
@@ -17,14 +18,11 @@ import io.tablelog.iceberg.metadata.SnapshotHistory;
 import io.tablelog.storage.ObjectNotFoundException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Answers the loads of one table in one Iceberg format. Thread-safe. */
 public final class TableExporter {
-  /** How often a load looks for the publication of another server. */
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private static final int MAX_CACHED_VERSION_COUNT = 64;
 
@@ -47,8 +45,9 @@ public final class TableExporter {
     this.isShared = isShared;
     this.scheduler = table.resources().scheduler();
     ExportRegistry registry = isShared ? new SharedRegistry(table) : new LocalRegistry(table);
-    this.heads = new HeadExporter(table, registry);
-    this.publisher = new ExportPublisher(table, registry);
+    ExportPacer pacer = new ExportPacer(table::getNanoTime);
+    this.heads = new HeadExporter(table, registry, pacer);
+    this.publisher = new ExportPublisher(table, registry, pacer);
     this.responsesByVersion =
         Caffeine.newBuilder()
             .executor(table.resources().threads().versions())
@@ -57,9 +56,17 @@ public final class TableExporter {
     table.getEngine().findState().ifPresent(table::prefetchUnpublishedEntries);
   }
 
-  /** Starts to bring the base export to the head, if that is due. */
-  public void publishIfDue(TableState head) {
-    publisher.publishIfDue(head);
+  /** Starts to bring the base export to the newest version that was loaded, if that is due. */
+  public void publishIfDue() {
+    ServedExport served = heads.findNewest().orElse(null);
+    if (served != null && publisher.mayLack(served)) {
+      table
+          .resources()
+          .pool()
+          .findEngine(table.name())
+          .flatMap(TableEngine::findState)
+          .ifPresent(head -> publisher.publishIfDue(head, served));
+    }
   }
 
   /**
@@ -146,14 +153,16 @@ public final class TableExporter {
   private CompletableFuture<ServedExport> awaitExport(TableState head, Load load) {
     load.context().checkCancellation();
     table.checkState(head);
-    publisher.publishIfDue(head);
     return heads
         .exportHead(head)
         .thenCompose(
-            served ->
-                served.isPresent() && isRecentEnough(served.get(), head, load)
-                    ? completedFuture(served.get())
-                    : awaitPublication(served, head).thenCompose(unused -> retryAtHead(load)));
+            served -> {
+              if (served.isEmpty() || !isRecentEnough(served.get(), head, load)) {
+                return publisher.publishNow().thenCompose(unused -> retryAtHead(load));
+              }
+              publisher.publishIfDue(head, served.get());
+              return completedFuture(served.get());
+            });
   }
 
   /** Staleness ends with a publication in either Iceberg format, which a load may have returned. */
@@ -163,20 +172,7 @@ public final class TableExporter {
         || (!load.maxStaleness().isZero()
             && head.getHeader().getExportsList().stream()
                 .allMatch(published -> published.getVersion() <= served.export().getVersion())
-            && served
-                .largeCommit()
-                .filter(commit -> commit.commitTime().isAfter(cutoff))
-                .isPresent());
-  }
-
-  /** Polls only while another server is expected to publish. A failure here fails the load. */
-  private CompletableFuture<Void> awaitPublication(Optional<ServedExport> served, TableState head) {
-    boolean polls =
-        served
-            .flatMap(ServedExport::largeCommit)
-            .filter(commit -> !publisher.mayPublish(head, commit.detectedNanos()))
-            .isPresent();
-    return polls ? scheduler.completeAfter(POLL_INTERVAL) : publisher.publishNow();
+            && served.largeCommitTime().filter(cutoff::isBefore).isPresent());
   }
 
   private CompletableFuture<ServedExport> retryAtHead(Load load) {
@@ -184,7 +180,7 @@ public final class TableExporter {
   }
 
   private LoadResponse exportVersion(ServedExport served, long version) {
-    ExportFiles output = served.lease().createVersionOutput(version);
+    ExportFiles output = table.createOutput(served.lease().getVersionKeyPrefix(version));
     Export export =
         new ExportBuilder(table, version, SnapshotHistory.EMPTY, output)
             .mergeChanges(served.export());

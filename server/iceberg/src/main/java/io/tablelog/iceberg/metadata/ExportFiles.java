@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Writes the objects of one export concurrently, under one key prefix. Thread-safe. */
 public final class ExportFiles {
@@ -18,6 +19,7 @@ public final class ExportFiles {
   private final Semaphore writePermits = new Semaphore(MAX_PENDING_WRITE_COUNT);
   private final Queue<CompletableFuture<Void>> writes = new ConcurrentLinkedQueue<>();
   private final Map<String, Long> byteCounts = new ConcurrentHashMap<>();
+  private final AtomicInteger otherWriteCount = new AtomicInteger();
   private final ObjectStore store;
   private final String keyPrefix;
   private final Scheduler scheduler;
@@ -42,6 +44,16 @@ public final class ExportFiles {
   /** Returns a future that completes when all writes that have started are stored. */
   public CompletableFuture<?> awaitWrites() {
     return Futures.collectResults(List.copyOf(writes));
+  }
+
+  /** Counts a write that this export has caused outside its prefix. */
+  public void countOtherWrite() {
+    otherWriteCount.incrementAndGet();
+  }
+
+  /** Returns how many writes the export has started. */
+  public int getWriteCount() {
+    return byteCounts.size() + otherWriteCount.get();
   }
 
   /** Returns the size of each object whose write has started, by key. */

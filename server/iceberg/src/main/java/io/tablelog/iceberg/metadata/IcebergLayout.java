@@ -102,7 +102,7 @@ public final class IcebergLayout {
         Field::id);
   }
 
-  int getFormat() {
+  public int getFormat() {
     return format;
   }
 
@@ -110,11 +110,11 @@ public final class IcebergLayout {
     return format >= 3;
   }
 
-  boolean hasDeletionVectors() {
+  public boolean hasDeletionVectors() {
     return format >= 3;
   }
 
-  ObjectStore getStore() {
+  public ObjectStore getStore() {
     return store;
   }
 
@@ -198,7 +198,7 @@ public final class IcebergLayout {
   }
 
   /** Returns the absolute location of {@code file}. An imported file's path already is one. */
-  String getLocation(DataFile file) {
+  public String getLocation(DataFile file) {
     String path = file.getPhysicalPath();
     return path.startsWith(Upload.DATA_PREFIX)
         ? dataLocation + path.substring(Upload.DATA_PREFIX.length())
@@ -253,7 +253,7 @@ public final class IcebergLayout {
   }
 
   /** Returns a converter for one thread. Each call overwrites the result of the one before. */
-  Function<DataFile, StructLike> createPartitionConverter() {
+  public Function<DataFile, StructLike> createPartitionConverter() {
     List<PartitionData> partitions =
         specs.stream().map(spec -> new PartitionData(spec.partitionType())).toList();
     return file -> {

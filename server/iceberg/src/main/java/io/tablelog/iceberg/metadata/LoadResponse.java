@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
 import io.tablelog.core.format.MisreadFile;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.apache.iceberg.util.JsonUtil;
@@ -20,13 +22,15 @@ import org.apache.iceberg.util.JsonUtil;
  * @param misreadFile the most severe one in its snapshots
  * @param decimalFieldIds the decimal columns that Polars would prune by their bounds
  * @param reusedNameSchemaIds the schemas with a name that another field has in the current one
+ * @param variants the responses derived from this one, which concurrent loads share
  */
 public record LoadResponse(
     String etag,
     byte[] json,
     MisreadFile misreadFile,
     List<Integer> decimalFieldIds,
-    List<Integer> reusedNameSchemaIds) {
+    List<Integer> reusedNameSchemaIds,
+    Map<String, LoadResponse> variants) {
   /** Exceeds the id of every schema in a {@link SnapshotHistory}. */
   private static final int UNUSED_SCHEMA_ID = Integer.MAX_VALUE;
 
@@ -145,6 +149,10 @@ public record LoadResponse(
   }
 
   private LoadResponse createVariant(String name, Consumer<ObjectNode> editor) {
+    return variants.computeIfAbsent(name, unused -> encodeVariant(name, editor));
+  }
+
+  private LoadResponse encodeVariant(String name, Consumer<ObjectNode> editor) {
     ObjectNode result = JsonUtil.parse(new String(json, UTF_8), node -> (ObjectNode) node);
     editor.accept(result);
     return new LoadResponse(
@@ -152,6 +160,7 @@ public record LoadResponse(
         result.toString().getBytes(UTF_8),
         misreadFile,
         decimalFieldIds,
-        reusedNameSchemaIds);
+        reusedNameSchemaIds,
+        new ConcurrentHashMap<>());
   }
 }

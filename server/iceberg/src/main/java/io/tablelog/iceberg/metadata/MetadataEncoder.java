@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
@@ -22,6 +24,7 @@ import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -51,6 +54,10 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
    */
   private static final String EMPTY_PREFIX = "empty/";
 
+  private static final String ABSENT_LIST_KEY =
+      EMPTY_PREFIX + "no-manifests--the-reader-declared-server-planning.avro";
+  private static final String METADATA_SUFFIX = ".metadata.json";
+
   /**
    * Only pyiceberg reads this spelling. Iceberg's Java client refuses the standard one in format 2.
    */
@@ -61,14 +68,47 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
     return writeTable(
         describeTable(
             layout, header, deriveUuid(layout, header, ""), EMPTY_PREFIX, UNWRITABLE_LOCATIONS),
-        output);
+        json -> output.startWrite(METADATA_SUFFIX, json));
+  }
+
+  /**
+   * Describes the version in {@code header} to a reader that plans on the server, and writes
+   * nothing. Any other reader fails on the absent manifest list.
+   */
+  public static LoadResponse encodeWithoutManifests(IcebergLayout layout, TableHeader header) {
+    ExportSnapshot snapshot =
+        SnapshotHistory.describeVersion(header)
+            .setManifestListKey(ABSENT_LIST_KEY)
+            .putTotals(SnapshotSummary.TOTAL_DATA_FILES_PROP, header.getFileCount())
+            .putTotals(
+                SnapshotSummary.TOTAL_RECORDS_PROP,
+                header.getRowCount() + header.getDeletedRowCount())
+            .putTotals(SnapshotSummary.TOTAL_FILE_SIZE_PROP, header.getByteCount())
+            .build();
+    SnapshotHistory history =
+        new SnapshotHistory(
+            List.of(snapshot), Map.of(snapshot.getSchemaId(), layout.getSchemaJson()));
+    UUID uuid = deriveUuid(layout, header, "");
+    // No object has this key. A client adopts a response only if its location has changed.
+    String key =
+        "%s%s-%d-%d%s"
+            .formatted(
+                EMPTY_PREFIX,
+                uuid,
+                snapshot.getVersion(),
+                snapshot.getTimestampMs(),
+                METADATA_SUFFIX);
+    return new MetadataEncoder(layout, header, history)
+        .writeTable(
+            describeTable(layout, header, uuid, EMPTY_PREFIX, UNWRITABLE_LOCATIONS), json -> key)
+        .selectServerPlanning();
   }
 
   /** Writes the metadata file of a table whose new files would lie under {@code keyPrefix}. */
   public LoadResponse writeWritableTable(String keyPrefix, ExportFiles output) {
     return writeTable(
         describeTable(layout, header, deriveUuid(layout, header, keyPrefix), keyPrefix, Map.of()),
-        output);
+        json -> output.startWrite(METADATA_SUFFIX, json));
   }
 
   /** Encodes a response with the {@link WriteOnlyView}, and a request's own snapshots. */
@@ -110,13 +150,14 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
     return response.toString().getBytes(UTF_8);
   }
 
-  private LoadResponse writeTable(ObjectNode metadata, ExportFiles output) {
+  /** {@code writeFile} returns the key of the metadata file. */
+  private LoadResponse writeTable(ObjectNode metadata, Function<byte[], String> writeFile) {
     addReadProperties(metadata.withObjectProperty("properties"));
     addSnapshots(metadata);
     addSnapshotLog(metadata);
     addSpecs(layout, metadata);
     addUnpartitionedSpec(metadata);
-    String key = output.startWrite(".metadata.json", metadata.toString().getBytes(UTF_8));
+    String key = writeFile.apply(metadata.toString().getBytes(UTF_8));
     if (header.getImportLocationsCount() > 0) {
       metadata.get("schemas").forEach(this::addZeroDefaults);
     }
@@ -127,7 +168,8 @@ public record MetadataEncoder(IcebergLayout layout, TableHeader header, Snapshot
         response.toString().getBytes(UTF_8),
         MisreadFiles.applyProperty(history.getCurrent().getMisreadFile(), layout.getDefinition()),
         listDecimalFieldIds(),
-        listReusedNameSchemaIds());
+        listReusedNameSchemaIds(),
+        new ConcurrentHashMap<>());
   }
 
   private List<Integer> listReusedNameSchemaIds() {

@@ -55,7 +55,7 @@ public record SnapshotHistory(List<ExportSnapshot> snapshots, Map<Integer, Strin
       List<ExportSegment> segments,
       boolean refusesChangelogs,
       ExportFiles output) {
-    ExportSnapshot.Builder snapshot = ExportSnapshot.newBuilder();
+    ExportSnapshot.Builder snapshot = describeVersion(header);
     List<ExportManifest> all = new ArrayList<>(ExportKeys.listManifests(segments));
     if (refusesChangelogs && segments.stream().noneMatch(ExportSegment::hasDeletes)) {
       ExportManifest empty =
@@ -69,10 +69,6 @@ public record SnapshotHistory(List<ExportSnapshot> snapshots, Map<Integer, Strin
     List<ExportManifest> deletes = Lists.transform(segments, ExportSegment::getDeletes);
     byte[] list = ManifestLists.encodeList(all, header.getVersion(), layout.getFormat());
     return snapshot
-        .setVersion(header.getVersion())
-        .setTimestampMs(header.getVersionTimestampMs())
-        .setNextRowId(header.getNextRowId())
-        .setSchemaId((int) (header.getDefinitionVersion() % SCHEMA_ID_LIMIT))
         .setManifestListKey(output.startWrite(".avro", list))
         .putTotals(
             TOTAL_DATA_FILES_PROP,
@@ -91,6 +87,14 @@ public record SnapshotHistory(List<ExportSnapshot> snapshots, Map<Integer, Strin
                 .distinct()
                 .toList())
         .build();
+  }
+
+  static ExportSnapshot.Builder describeVersion(TableHeader header) {
+    return ExportSnapshot.newBuilder()
+        .setVersion(header.getVersion())
+        .setTimestampMs(header.getVersionTimestampMs())
+        .setNextRowId(header.getNextRowId())
+        .setSchemaId((int) (header.getDefinitionVersion() % SCHEMA_ID_LIMIT));
   }
 
   /** Returns the newest snapshot, which must exist. */

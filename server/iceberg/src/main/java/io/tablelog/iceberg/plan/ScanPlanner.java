@@ -2,10 +2,13 @@ package io.tablelog.iceberg.plan;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tablelog.core.engine.TableEngine;
 import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.RetiredNameProto;
+import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.index.FilePage;
 import io.tablelog.core.message.ReadRequest;
@@ -14,18 +17,20 @@ import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.state.MigrationSources;
+import io.tablelog.iceberg.deletes.DeleteEntries;
+import io.tablelog.iceberg.deletes.VectorConverter;
 import io.tablelog.iceberg.export.ExportResources;
+import io.tablelog.iceberg.export.PlanLeases;
+import io.tablelog.iceberg.export.ReaderProfile;
 import io.tablelog.iceberg.metadata.CatalogNames;
 import io.tablelog.iceberg.metadata.IcebergLayout;
-import io.tablelog.iceberg.metadata.VectorConverter;
-import java.util.List;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.expressions.Expression;
 
 /** Plans a scan from the file index, one page for each request. */
@@ -34,33 +39,42 @@ public final class ScanPlanner {
   private static final int MAX_SMALL_RESPONSE_BYTE_COUNT = 512 << 10;
 
   private static final int HEAD_STALENESS_MS = 1_000;
+  private static final int MAX_LAYOUT_COUNT = 256;
 
   /** A valid request, as a read of the index and the encoder of its result. */
-  private record BoundScan(TableEngine engine, ReadRequest request, PlanEncoder encoder) {}
+  private record BoundScan(PageRequest page, ReadRequest request, PlanEncoder encoder) {}
+
+  private record LayoutKey(TableEngine engine, TableDefinitionProto definition) {}
 
   private final int icebergFormat;
-  private final VectorConverter vectors;
-  private final Executor blockingExecutor;
+  private final PlanDeletes deletes;
+  private final SharedPlans sharedPlans = new SharedPlans(MAX_SMALL_RESPONSE_BYTE_COUNT);
+  private final Cache<LayoutKey, IcebergLayout> layouts =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(MAX_LAYOUT_COUNT)
+          .expireAfterAccess(Duration.ofMinutes(1))
+          .build();
   private final Executor smallPlanExecutor;
   private final Executor scanExecutor;
 
-  public ScanPlanner(ExportResources resources, int icebergFormat) {
+  public ScanPlanner(ExportResources resources, PlanLeases leases, int icebergFormat) {
     this.icebergFormat = icebergFormat;
-    this.vectors = resources.vectors();
-    this.blockingExecutor = resources.threads().requests();
+    this.deletes = new PlanDeletes(resources, leases);
     this.smallPlanExecutor = resources.threads().planners();
     this.scanExecutor = resources.scheduler().getScanExecutor();
   }
 
   /** Answers a PlanTableScanRequest. */
   public CompletableFuture<byte[]> planScan(
-      PlannedTable table, byte[] request, RequestContext context) {
+      PlannedTable table, byte[] request, ReaderProfile reader, RequestContext context) {
     ScanRequest scan = ScanRequest.parsePlanRequest(request).withTaskLabel(table.getTaskLabel());
     return scan.hasSnapshotId()
         ? planPage(
             table,
             scan.withSnapshotId(table.resolveSnapshotId(scan.getSnapshotId())),
             true,
+            reader,
             context)
         : table
             .engine()
@@ -68,7 +82,14 @@ public final class ScanPlanner {
             .thenCompose(
                 head -> {
                   checkUnambiguousHead(table, head.getHeader());
-                  return planPage(table, scan.withSnapshotId(head.getVersion()), true, context);
+                  return sharePage(
+                      new PageRequest(
+                          table.engine(),
+                          head,
+                          scan.withSnapshotId(head.getVersion()),
+                          true,
+                          reader),
+                      context);
                 });
   }
 
@@ -98,34 +119,50 @@ public final class ScanPlanner {
 
   /** Answers a FetchScanTasksRequest. */
   public CompletableFuture<byte[]> fetchTasks(
-      PlannedTable table, byte[] request, RequestContext context) {
+      PlannedTable table, byte[] request, ReaderProfile reader, RequestContext context) {
     ScanRequest scan = ScanRequest.parseTasksRequest(request);
     table.checkTaskLabel(scan.getTaskLabel());
-    return planPage(table, scan, false, context);
+    return planPage(table, scan, false, reader, context);
   }
 
   private CompletableFuture<byte[]> planPage(
-      PlannedTable table, ScanRequest scan, boolean isFirstPage, RequestContext context) {
+      PlannedTable table,
+      ScanRequest scan,
+      boolean isFirstPage,
+      ReaderProfile reader,
+      RequestContext context) {
     TableEngine engine = table.engine();
     // A plan depends on the current head only if its names refer to the current schema.
-    ReadRequest.Builder headRequest = ReadRequest.newBuilder();
-    if (scan.usesSnapshotSchema()) {
-      headRequest.setMaxStalenessMs(HEAD_STALENESS_MS);
-    }
     return engine
-        .readSnapshot(ReadRequest.newBuilder().setVersion(scan.getSnapshotId()).build(), context)
+        .findState()
+        .filter(known -> scan.usesSnapshotSchema())
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(engine::confirmHead)
+        .thenCompose(
+            head -> sharePage(new PageRequest(engine, head, scan, isFirstPage, reader), context));
+  }
+
+  private CompletableFuture<byte[]> sharePage(PageRequest page, RequestContext context) {
+    return sharedPlans.sharePlan(page.getKey(), () -> computePage(page, context));
+  }
+
+  private CompletableFuture<byte[]> computePage(PageRequest page, RequestContext context) {
+    TableEngine engine = page.engine();
+    ReadRequest headRequest = ReadRequest.newBuilder().setMaxStalenessMs(HEAD_STALENESS_MS).build();
+    return engine
+        .readSnapshot(
+            ReadRequest.newBuilder().setVersion(page.scan().getSnapshotId()).build(), context)
         .thenCompose(
             version ->
                 engine
-                    .readSnapshot(headRequest.build(), context)
-                    .thenApplyAsync(
-                        head -> bindScan(engine, scan, isFirstPage, version, head),
-                        smallPlanExecutor))
+                    .readSnapshot(headRequest, context)
+                    .thenApplyAsync(head -> bindScan(page, version, head), smallPlanExecutor))
         .thenCompose(bound -> readPage(bound, context));
   }
 
   private CompletableFuture<byte[]> readPage(BoundScan scan, RequestContext context) {
-    return scan.engine()
+    return scan.page()
+        .engine()
         .readSnapshot(scan.request(), context)
         .thenCompose(page -> admitPage(scan, page, context));
   }
@@ -145,27 +182,24 @@ public final class ScanPlanner {
   private CompletableFuture<byte[]> encodePage(
       BoundScan scan, ReadResponse page, RequestContext context, Executor executor) {
     FileList files = FileList.fromBytes(page.getFiles());
-    var filesWithVectors = VectorConverter.listFilesWithVectors(files);
-    CompletableFuture<List<DeleteFile>> conversion =
-        filesWithVectors.isEmpty()
-            ? CompletableFuture.completedFuture(List.of())
-            : CompletableFuture.supplyAsync(
-                () -> vectors.convertVectors(filesWithVectors, scan.encoder().layout()),
-                blockingExecutor);
-    return conversion.thenApplyAsync(
-        deleteFiles -> {
-          context.checkCancellation();
-          return scan.encoder().encodePage(new FilePage(files, page.getResumeToken()), deleteFiles);
-        },
-        executor);
+    IcebergLayout layout = scan.encoder().layout();
+    return deletes
+        .prepareFiles(scan.page(), files, layout)
+        .thenApplyAsync(
+            vectors -> {
+              context.checkCancellation();
+              return scan.encoder()
+                  .encodePage(
+                      new FilePage(files, page.getResumeToken()),
+                      DeleteEntries.describeForPlan(
+                          VectorConverter.listFilesWithVectors(files), vectors, layout));
+            },
+            executor);
   }
 
-  private BoundScan bindScan(
-      TableEngine engine,
-      ScanRequest scan,
-      boolean isFirstPage,
-      ReadResponse version,
-      ReadResponse head) {
+  private BoundScan bindScan(PageRequest page, ReadResponse version, ReadResponse head) {
+    TableEngine engine = page.engine();
+    ScanRequest scan = page.scan();
     ReadRequest.Builder request = ReadRequest.newBuilder().setVersion(scan.getSnapshotId());
     CatalogNames.requireTable(engine.getName(), version.getExists() && head.getExists());
     checkArgument(
@@ -194,7 +228,7 @@ public final class ScanPlanner {
                 FilterConverter.convertFilter(filter, columns)
                     .bindToSchema(layout.getDefinition().getSchema())));
     return new BoundScan(
-        engine,
+        page,
         request.build(),
         new PlanEncoder(
             scan,
@@ -207,14 +241,17 @@ public final class ScanPlanner {
             converter.andThen(
                 file -> statisticsIds.map(ids -> retainStatistics(file, ids)).orElse(file)),
             PartitionFilters.createFilter(filter, columns, layout.getSpecs()),
-            isFirstPage));
+            page.isFirstPage()));
   }
 
   private IcebergLayout createLayout(TableEngine engine, ReadResponse version) {
-    return new IcebergLayout(
-        TableDefinitionCodec.decodeDefinition(version.getDefinition()),
-        engine.getStore(),
-        icebergFormat);
+    return layouts.get(
+        new LayoutKey(engine, version.getDefinition()),
+        key ->
+            new IcebergLayout(
+                TableDefinitionCodec.decodeDefinition(key.definition()),
+                engine.getStore(),
+                icebergFormat));
   }
 
   private static DataFile retainStatistics(DataFile file, Set<Integer> fieldIds) {

@@ -1,6 +1,5 @@
-package io.tablelog.iceberg.metadata;
+package io.tablelog.iceberg.deletes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.groupingBy;
@@ -11,17 +10,16 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.state.ExportKeys;
-import io.tablelog.iceberg.metadata.DeleteFileStore.Sizes;
+import io.tablelog.iceberg.deletes.DeleteFileStore.Sizes;
+import io.tablelog.iceberg.metadata.IcebergLayout;
 import io.tablelog.parquet.deletion.DeletionVectorReader;
 import io.tablelog.storage.ObjectStore;
 import io.tablelog.storage.StoredObject;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -38,12 +36,6 @@ import java.util.function.Supplier;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
-import org.apache.iceberg.DeleteFile;
-import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.FileMetadata;
-import org.apache.iceberg.MetadataColumns;
-import org.apache.iceberg.Metrics;
-import org.apache.iceberg.StructLike;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -102,7 +94,8 @@ public final class VectorConverter {
    * One listing for each object finds the delete files that their writer or another server has
    * stored. Blocks.
    */
-  public void convertNewVectors(Collection<DataFile> addedFiles, IcebergLayout layout) {
+  public void convertNewVectors(
+      Collection<DataFile> addedFiles, IcebergLayout layout, Runnable countWrite) {
     List<List<DataFile>> groups =
         groupByObject(listUnknownFiles(listFilesWithVectors(addedFiles), layout)).stream()
             .filter(files -> files.size() >= MIN_LISTED_COUNT)
@@ -111,30 +104,32 @@ public final class VectorConverter {
             groups, MAX_CONCURRENT_COUNT, files -> listUnconvertedFiles(files, layout))
         .join()
         .forEach(
-            files -> startConversions(files, layout, file -> completedFuture(Optional.empty())));
+            files ->
+                startConversions(
+                    files, layout, file -> completedFuture(Optional.empty()), countWrite));
   }
 
-  /** Returns a stored delete file for each of {@code files}, which all have a vector. Blocks. */
-  public List<DeleteFile> convertVectors(List<DataFile> files, IcebergLayout layout) {
+  /**
+   * Returns a stored delete file for each of {@code files}, which all have a vector. Blocks.
+   *
+   * @param countWrite runs for each delete file that this call writes
+   */
+  public List<StoredVector> convertVectors(
+      List<DataFile> files, IcebergLayout layout, Runnable countWrite) {
     DeleteFileStore store = new DeleteFileStore(layout);
     Map<DataFile, CompletableFuture<Sizes>> conversions =
-        startConversions(files, layout, store::findFile);
-    List<FileMetadata.Builder> builders =
-        layout.getSpecs().stream()
-            .map(spec -> FileMetadata.deleteFileBuilder(spec).ofPositionDeletes())
-            .toList();
-    Function<DataFile, StructLike> partitions = layout.createPartitionConverter();
-    List<DeleteFile> deleteFiles = new ArrayList<>();
+        startConversions(files, layout, store::findFile, countWrite);
+    List<StoredVector> vectors = new ArrayList<>();
     for (DataFile file : files) {
       Sizes sizes = requireNonNull(conversions.get(file)).join();
-      FileMetadata.Builder builder = builders.get(layout.getSpec(file).specId());
-      builder
-          .withPath(getLocation(file, layout))
-          .withFileSizeInBytes(sizes.byteCount())
-          .withPartition(partitions.apply(file));
-      deleteFiles.add(describeVector(file, sizes, layout, builder));
+      vectors.add(
+          new StoredVector(
+              store.getKey(file),
+              sizes.byteCount(),
+              EncodedVectors.FIRST_BLOB_OFFSET,
+              sizes.blobByteCount()));
     }
-    return deleteFiles;
+    return vectors;
   }
 
   /**
@@ -211,7 +206,8 @@ public final class VectorConverter {
   private Map<DataFile, CompletableFuture<Sizes>> startConversions(
       List<DataFile> files,
       IcebergLayout layout,
-      Function<DataFile, CompletableFuture<Optional<Sizes>>> findFile) {
+      Function<DataFile, CompletableFuture<Optional<Sizes>>> findFile,
+      Runnable countWrite) {
     Map<DataFile, CompletableFuture<Sizes>> conversions = new HashMap<>();
     for (List<DataFile> filesOfObject : groupByObject(files)) {
       for (List<DataFile> batch : Lists.partition(filesOfObject, BATCH_SIZE)) {
@@ -226,7 +222,7 @@ public final class VectorConverter {
           }
         }
         if (!started.isEmpty()) {
-          convertBatch(started, layout, findFile);
+          convertBatch(started, layout, findFile, countWrite);
         }
       }
     }
@@ -236,7 +232,8 @@ public final class VectorConverter {
   private void convertBatch(
       List<Conversion> batch,
       IcebergLayout layout,
-      Function<DataFile, CompletableFuture<Optional<Sizes>>> findFile) {
+      Function<DataFile, CompletableFuture<Optional<Sizes>>> findFile,
+      Runnable countWrite) {
     permits.acquireUninterruptibly(batch.size());
     Supplier<CompletableFuture<List<RoaringBitmap>>> vectors =
         Suppliers.memoize(
@@ -247,8 +244,11 @@ public final class VectorConverter {
       Conversion conversion = batch.get(index);
       int vectorIndex = index;
       Function<List<RoaringBitmap>, CompletableFuture<Sizes>> createFile =
-          bitmaps ->
-              new DeleteFileStore(layout).createFile(conversion.file(), bitmaps.get(vectorIndex));
+          bitmaps -> {
+            countWrite.run();
+            return new DeleteFileStore(layout)
+                .createFile(conversion.file(), bitmaps.get(vectorIndex));
+          };
       Futures.observeOutcome(
           Futures.callOperation(() -> findFile.apply(conversion.file()))
               .thenCompose(
@@ -264,28 +264,5 @@ public final class VectorConverter {
 
   private static String getLocation(DataFile file, IcebergLayout layout) {
     return layout.getLocation(new DeleteFileStore(layout).getKey(file));
-  }
-
-  private static DeleteFile describeVector(
-      DataFile file, Sizes sizes, IcebergLayout layout, FileMetadata.Builder builder) {
-    DeletionVector vector = file.findDeletionVector().orElseThrow();
-    String location = layout.getLocation(file);
-    builder.withReferencedDataFile(location);
-    if (layout.hasDeletionVectors()) {
-      return builder
-          .withFormat(FileFormat.PUFFIN)
-          .withRecordCount(vector.cardinality())
-          .withContentOffset(DeleteFileStore.BLOB_OFFSET)
-          .withContentSizeInBytes(sizes.blobByteCount())
-          .build();
-    }
-    // Readers that predate referenced_data_file find the data file by these bounds.
-    Map<Integer, ByteBuffer> bounds =
-        Map.of(
-            MetadataColumns.DELETE_FILE_PATH.fieldId(), ByteBuffer.wrap(location.getBytes(UTF_8)));
-    return builder
-        .withFormat(FileFormat.PARQUET)
-        .withMetrics(new Metrics(vector.cardinality(), null, null, null, null, bounds, bounds))
-        .build();
   }
 }

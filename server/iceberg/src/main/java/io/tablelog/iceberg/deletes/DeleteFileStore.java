@@ -1,16 +1,13 @@
-package io.tablelog.iceberg.metadata;
+package io.tablelog.iceberg.deletes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.state.ExportKeys;
-import io.tablelog.parquet.deletion.DeletionVectorCodec;
-import io.tablelog.parquet.deletion.PositionDeleteFiles;
+import io.tablelog.iceberg.metadata.IcebergLayout;
 import io.tablelog.storage.CreateResult;
 import io.tablelog.storage.ObjectStore;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -18,18 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.apache.iceberg.MetadataColumns;
-import org.apache.iceberg.inmemory.InMemoryOutputFile;
-import org.apache.iceberg.puffin.Blob;
-import org.apache.iceberg.puffin.Puffin;
-import org.apache.iceberg.puffin.PuffinWriter;
-import org.apache.iceberg.puffin.StandardBlobTypes;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Writes and checks the delete files of one table in one Iceberg format. */
+/**
+ * Writes and checks the delete files that hold one vector each, for one table and Iceberg format.
+ */
 record DeleteFileStore(IcebergLayout layout) {
-  /** The only blob of a Puffin object follows the magic number. */
-  static final int BLOB_OFFSET = 4;
 
   /**
    * The sizes that a manifest states for a delete file.
@@ -80,13 +71,9 @@ record DeleteFileStore(IcebergLayout layout) {
    * stays, because it may be of another release, which encodes other bytes.
    */
   CompletableFuture<Sizes> createFile(DataFile file, RoaringBitmap positions) {
-    String location = layout.getLocation(file);
-    if (!layout.hasDeletionVectors()) {
-      return storeFile(file, PositionDeleteFiles.encodeFile(location, positions), 0);
-    }
-    byte[] blob = DeletionVectorCodec.encodeBlob(positions);
-    return storeFile(
-        file, encodePuffin(location, blob, positions.getLongCardinality()), blob.length);
+    EncodedVectors encoded =
+        EncodedVectors.encodeVectors(List.of(file), List.of(positions), layout);
+    return storeFile(file, encoded.bytes(), encoded.blobByteCounts().get(0));
   }
 
   private CompletableFuture<Sizes> storeFile(DataFile file, byte[] bytes, int blobByteCount) {
@@ -139,33 +126,7 @@ record DeleteFileStore(IcebergLayout layout) {
   private CompletableFuture<Integer> readBlobByteCount(String key) {
     return layout
         .getStore()
-        .getRange(key, BLOB_OFFSET, Integer.BYTES)
+        .getRange(key, EncodedVectors.FIRST_BLOB_OFFSET, Integer.BYTES)
         .thenApply(length -> ByteBuffer.wrap(length).getInt() + 2 * Integer.BYTES);
-  }
-
-  /**
-   * Returns a Puffin object with one deletion vector, for Iceberg format 3. The table's own object
-   * may also hold withdrawn vectors, and pyiceberg 0.11 applies every vector in an object.
-   */
-  static byte[] encodePuffin(String dataLocation, byte[] blob, long cardinality) {
-    InMemoryOutputFile buffer = new InMemoryOutputFile();
-    try (PuffinWriter writer = Puffin.write(buffer).build()) {
-      writer.add(
-          new Blob(
-              StandardBlobTypes.DV_V1,
-              List.of(MetadataColumns.ROW_POSITION.fieldId()),
-              /* snapshotId= */ -1,
-              /* sequenceNumber= */ -1,
-              ByteBuffer.wrap(blob),
-              /* requestedCompression= */ null,
-              Map.of(
-                  "referenced-data-file",
-                  dataLocation,
-                  "cardinality",
-                  Long.toString(cardinality))));
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-    return buffer.toByteArray();
   }
 }
