@@ -98,7 +98,7 @@ groups:
         labels: {severity: info}
         annotations:
           description: >-
-            A statement's last round outlasted its hold. The log line "A hold ended" names the
+            A statement's last round outlasted its lock, or its process stopped. The log line "A hold ended" names the
             table. Give that statement's driver more cores.
       - alert: TablelogExpiredWriters
         expr: >-

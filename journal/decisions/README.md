@@ -8,6 +8,7 @@ Each file gives a problem, the options with their figures, and the choice. A fil
 | [A file's identity](file-identity.md) | |
 | [A retention that outlasts defaults and drops](stored-retention.md) | |
 | [A running writer lost its lease](live-lease.md) | |
+| [One queue of locks and one commit driver](lock-queue.md) | |
 | [Rules for markers and sequence columns](sequence-rules.md) | |
 | [A timed-out change batch overwrote a later one](late-change-batch.md) | |
 | [Appends from Iceberg clients](iceberg-appends.md) | |
@@ -91,7 +92,7 @@ Each file gives a problem, the options with their figures, and the choice. A fil
 | [The connector fault test in CI](connector-fault-test.md) | |
 | [The encoding of the file index](file-index-encoding.md) | |
 | [The identity of a stream](stream-identity.md) | |
-| [The last round of a statement](holds.md) | |
+| [The last round of a statement](holds.md) | [One queue of locks](lock-queue.md) |
 | [The launcher](launcher.md) | |
 | [The load generator, and what it found](load-generator.md) | |
 | [The packages of the client](client-packages.md) | |

@@ -94,7 +94,7 @@ storage nodes with the `s3-standard` profile shared four cores.
 The [engine benchmark](../../docs/benchmarks.md) times holds on real machines, and a server exports their durations as `tablelog_hold_duration_seconds`. A hold is timed from its grant to the acknowledgement of the holder's commit.
 
 These times are simulated, with the latencies of S3 Standard, two servers, 10 ms of computation in each round, and 30 conflicting appends a second, whose p99 is otherwise 185 ms.
-`testing/verification/run-holds.sh 1 2 30 N` prints them for a last round that writes N objects. Appends to other partitions kept a p99 of 180 to 191 ms.
+In release 0.2.1, `testing/verification/run-holds.sh 1 2 30 N` prints them for a last round that writes N objects. Appends to other partitions kept a p99 of 180 to 191 ms.
 
 | Objects written | Statements at once | Median hold | Conflicting appends, p99 | Slowest append |
 |---|---|---|---|---|

@@ -51,3 +51,8 @@ After those fixes, that run still broke `NO_STARVATION` seven times: clients wai
 - **Limit:** An overdue sequencer still waits for `reserveRewrites`, as that method promises. The earlier expected failure used it in place of a statement's turn, and now asserts that wait (`delaysAGroupButNoAppendUntilAReservationOfRewritesEnds`).
 - **Still open:** It also waits for the turn of a statement that has a round of over 5 s or has lost four, for up to 2 minutes, which can exceed the bound of `NO_STARVATION`. An upsert that passed it could cost that statement every round.
 - **Tests of the bound:** `DelayedGroupTest.commitsAGroupBeforeAHundredLaterAppendsDuringTheTurnOfAStatementWithShortRounds` appends at the rule's rate of 100 versions in 15 s, with and without conflicts. Its twin `...WithLongRounds` is the expected failure.
+
+## The fix
+
+[The lock queue](../../decisions/lock-queue.md) replaced turns. A statement's bulk phase delays no group, and its exclusive phase lasts for one round.
+`DelayedGroupTest.commitsAGroupBeforeAHundredLaterAppendsDuringTheBulkPhaseOfAStatement` has the rounds of 20 s with which the expected failure ran, and `LivenessSimulation` bounds the wait of a group.
