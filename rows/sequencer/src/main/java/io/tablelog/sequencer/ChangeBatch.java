@@ -13,7 +13,6 @@ import io.tablelog.parquet.batch.RowBatch;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -64,7 +63,7 @@ public final class ChangeBatch {
    * @throws IllegalArgumentException if the table has no primary key
    */
   public static ChangeBatchBuilder builder(TableDefinition definition) {
-    return new ChangeBatchBuilder(definition, /* checksValues= */ true);
+    return new ChangeBatchBuilder(definition);
   }
 
   /** Decodes the result of {@link #toBytes}, or throws {@link IllegalArgumentException}. */
@@ -128,15 +127,6 @@ public final class ChangeBatch {
 
   List<NamedFields> getColumnSets() {
     return columnSets;
-  }
-
-  /** Returns the same changes, in which the struct members whose ids match keep their values. */
-  ChangeBatch omitMembers(IntPredicate isOmitted) {
-    return new ChangeBatch(
-        definition,
-        rows,
-        columnSets.stream().map(named -> named.omitMembers(rows.getFields(), isOmitted)).toList(),
-        operations);
   }
 
   int getOperation(int changeIndex) {

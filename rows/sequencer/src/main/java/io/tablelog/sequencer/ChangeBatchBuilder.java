@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * name.
  */
 public final class ChangeBatchBuilder {
-  private static final String MISSING_VALUE_MESSAGE =
+  static final String MISSING_VALUE_MESSAGE =
       "Every change needs a value for the key or sequence column '%s'";
 
   private final TableDefinition definition;
@@ -43,23 +43,19 @@ public final class ChangeBatchBuilder {
 
   private record ColumnSet(BitSet tableColumns, Set<Integer> omittedMemberIds) {}
 
-  /** False for a decoded batch, which may commit under another partitioning than its own. */
-  private final boolean checksValues;
-
   private final PartitionValues partitionValues;
   private final Map<ColumnSet, Integer> operationsByColumnSet = new HashMap<>();
   private final List<NamedFields> columnSets = new ArrayList<>();
   private final ImmutableIntArray.Builder operations = ImmutableIntArray.builder();
   private final ChangeRules rules;
 
-  /** By index into {@link #columnSets}. Null unless the builder checks values. */
-  private final List<@Nullable UpsertShape> shapes = new ArrayList<>();
+  /** By index into {@link #columnSets}. */
+  private final List<UpsertShape> shapes = new ArrayList<>();
 
   private boolean allowsIgnoredChanges;
   private boolean isBuilt;
 
-  ChangeBatchBuilder(TableDefinition definition, boolean checksValues) {
-    this.checksValues = checksValues;
+  ChangeBatchBuilder(TableDefinition definition) {
     this.definition = definition;
     this.tableColumns = definition.getSchema().getFields();
     this.rows = new RowBatch(ChangeBatch.listColumns(definition));
@@ -128,7 +124,7 @@ public final class ChangeBatchBuilder {
     Integer operation = operationsByColumnSet.get(new ColumnSet(namedColumns, omittedMemberIds));
     if (operation == null) {
       BitSet columns = reorderColumns(namedColumns);
-      UpsertShape shape = checksValues ? checkColumns(columns) : null;
+      UpsertShape shape = checkColumns(columns);
       appendUpsert(row, namedColumns, shape);
       operation = columnSets.size();
       operationsByColumnSet.put(
@@ -198,13 +194,10 @@ public final class ChangeBatchBuilder {
     return shape;
   }
 
-  private void appendUpsert(
-      @Nullable Object[] row, BitSet namedColumns, @Nullable UpsertShape shape) {
-    if (shape != null) {
-      rules.checkGroupValues(
-          shape,
-          column -> !namedColumns.get(tableIndexes[column]) || row[tableIndexes[column]] == null);
-    }
+  private void appendUpsert(@Nullable Object[] row, BitSet namedColumns, UpsertShape shape) {
+    rules.checkGroupValues(
+        shape,
+        column -> !namedColumns.get(tableIndexes[column]) || row[tableIndexes[column]] == null);
     // The rules decide whether an upsert may omit the sequence column.
     appendRow(
         row,
@@ -236,11 +229,11 @@ public final class ChangeBatchBuilder {
       if (values[column] == null) {
         checkArgument(column >= requiredCount, MISSING_VALUE_MESSAGE, field.name());
         checkArgument(field.nullable() || !hasValue, "Column '%s' cannot be null", field.name());
-      } else if (checksValues) {
+      } else {
         JavaValues.checkMapKeys(field, values[column]);
       }
     }
-    if (checksValues && isWritten) {
+    if (isWritten) {
       partitionValues.checkRow(values);
     }
     rows.appendRow(values);

@@ -1,7 +1,6 @@
 package io.tablelog.sequencer;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -22,7 +21,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
@@ -102,42 +100,44 @@ final class ChangeBatchCodec {
       TableDefinition original =
           TableDefinitionCodec.decodeDefinition(TableDefinitionProto.parseFrom(input.readBytes()));
       TableDefinition definition = target == null ? original : target;
-      List<Integer> fieldIds = definition.getSchema().getFields().stream().map(Field::id).toList();
+      List<Field> columns = ChangeBatch.listColumns(definition);
+      List<Integer> fieldIds = columns.stream().map(Field::id).toList();
       List<BitSet> columnSets = new ArrayList<>();
       for (int setCount = input.readUInt32(); columnSets.size() < setCount; ) {
-        BitSet columns = new BitSet();
+        BitSet named = new BitSet();
         for (int remainingCount = input.readUInt32(); remainingCount > 0; remainingCount--) {
           int index = fieldIds.indexOf(input.readUInt32());
           // Only a target may lack a named column.
           if (index >= 0 || target == null) {
-            columns.set(index);
+            named.set(index);
           }
         }
-        columnSets.add(columns);
+        columnSets.add(named);
       }
       int changeCount = input.readUInt32();
       ChangeBatch.checkSize(changeCount, 0);
       byte[] content = input.readByteArray();
       List<Set<Integer>> omittedMemberIds = readOmittedMembers(input, columnSets.size());
-      ChangeBatchBuilder builder = new ChangeBatchBuilder(definition, /* checksValues= */ false);
-      openRows(definition, changeCount, content)
-          .readRows(
-              (row, position) -> {
-                checkArgument(row[fieldIds.size()] != null, "Change %s has no operation", position);
-                int operation = (Integer) requireNonNull(row[fieldIds.size()]);
-                @Nullable Object[] values = Arrays.copyOf(row, fieldIds.size());
-                if (operation == ChangeBatch.DELETE) {
-                  builder.addDelete(values);
-                } else {
-                  builder.addUpsert(
-                      values, columnSets.get(operation), omittedMemberIds.get(operation));
-                }
-                checkArgument(
-                    builder.getByteCount() <= maxByteCount,
-                    "The change batch exceeds maxByteCount=%s",
-                    maxByteCount);
-              });
-      return builder.build().omitMembers(id -> original.getSchema().findField(id).isEmpty());
+      List<NamedFields> namedFields = new ArrayList<>();
+      for (BitSet named : columnSets) {
+        Set<Integer> omitted = omittedMemberIds.get(namedFields.size());
+        namedFields.add(
+            NamedFields.ofColumns(named)
+                .omitMembers(
+                    columns,
+                    id -> omitted.contains(id) || original.getSchema().findField(id).isEmpty()));
+      }
+      DecodedChanges changes = new DecodedChanges(definition, namedFields);
+      DataFileReader reader =
+          EncodedRows.openRows(definition, listStoredColumns(columns), changeCount, content);
+      for (RowBatch rows = reader.readBatch(); rows != null; rows = reader.readBatch()) {
+        changes.addRows(rows);
+        checkArgument(
+            changes.getByteCount() <= maxByteCount,
+            "The change batch exceeds maxByteCount=%s",
+            maxByteCount);
+      }
+      return changes.build();
     } catch (IOException | DamagedObjectException | IndexOutOfBoundsException e) {
       throw new IllegalArgumentException("The change batch is malformed: " + e.getMessage(), e);
     }
@@ -180,11 +180,6 @@ final class ChangeBatchCodec {
       }
       return encoder.finishBytes();
     }
-  }
-
-  private static DataFileReader openRows(TableDefinition definition, int rowCount, byte[] content) {
-    return EncodedRows.openRows(
-        definition, listStoredColumns(definition.getSchema().getFields()), rowCount, content);
   }
 
   /**

@@ -57,11 +57,8 @@ final class GroupChanges {
     this.batches = batches;
     keys = new KeySet(definition.getKeyFields());
     keyNumbers = new int[batches.size()][];
-    for (int index = 0; index < keyNumbers.length; index++) {
-      RowBatch rows = batches.get(index).getRows();
-      keyNumbers[index] = new int[rows.getRowCount()];
-      Arrays.setAll(keyNumbers[index], rowIndex -> keys.addKey(rows, rowIndex));
-    }
+    keys.reserveKeys(batches.stream().mapToInt(ChangeBatch::getChangeCount).sum());
+    Arrays.setAll(keyNumbers, index -> keys.addKeys(batches.get(index).getRows()));
     rules =
         new ChangeRules(
             definition.findPrimaryKey().orElseThrow(), ChangeBatch.listColumns(definition));
@@ -80,13 +77,17 @@ final class GroupChanges {
 
   /** Returns a predicate that matches every row and marker of the keys. */
   Predicate computeReadPredicate() {
-    return Predicates.or(
-        keys.toPredicate(definition),
-        hasSequenceColumn() ? MarkerWriter.matchDigestFiles(definition) : Predicates.alwaysFalse());
+    return Predicates.or(keys.toPredicate(definition), matchDigestFiles());
+  }
+
+  Predicate matchDigestFiles() {
+    return hasSequenceColumn()
+        ? MarkerWriter.matchDigestFiles(definition)
+        : Predicates.alwaysFalse();
   }
 
   /**
-   * Returns the check for a commit of changes that were applied under {@code definition}. No hold
+   * Returns the check for a commit of changes that were applied under {@code definition}. No lock
    * delays an alteration, so it accepts those that the result does not depend on.
    */
   static DefinitionCheck requireDefinition(TableDefinition definition) {
@@ -105,6 +106,17 @@ final class GroupChanges {
   /** Returns the current states, which {@link #resetStates} does not change. */
   List<KeyState> listStates() {
     return List.of(states);
+  }
+
+  /** Returns whether a new row keeps the id of a row whose file has no lineage. */
+  boolean updatesUnnumberedRow() {
+    for (KeyState state : states) {
+      StoredRow old = state.findOldRow();
+      if (old != null && old.rowId() == StoredRow.NO_ROW_ID && state.hasNewRow()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the highest mean size of a change among the batches, and at least 1. */

@@ -1,6 +1,7 @@
 package io.tablelog.planner.source;
 
 import com.google.common.collect.Comparators;
+import com.google.common.math.LongMath;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.ColumnStatistics;
@@ -59,6 +60,34 @@ public final class KeySummary implements Serializable {
       if (values.size() > maxValueCount
           || valueByteCount > (long) maxValueCount * MAX_MEAN_VALUE_BYTE_COUNT) {
         addRange(new ValueRange(value, value));
+      }
+    }
+  }
+
+  /** Like {@link #addValue} for each of the ascending integers, without an object for each. */
+  public void addSortedLongs(long[] sorted) {
+    long[] gaps = new long[Math.max(0, sorted.length - 1)];
+    int gapCount = 0;
+    for (int index = 1; index < sorted.length; index++) {
+      if (sorted[index] != sorted[index - 1]) {
+        gaps[gapCount++] = LongMath.saturatedSubtract(sorted[index], sorted[index - 1]);
+      }
+    }
+    boolean listsValues = gapCount < maxValueCount;
+    long maxClosedGap = 0;
+    if (!listsValues) {
+      Arrays.sort(gaps, 0, gapCount);
+      maxClosedGap = gaps[gapCount - MAX_RANGE_COUNT];
+    }
+    for (int start = 0, end = 1; start < sorted.length; end++) {
+      if (end == sorted.length
+          || LongMath.saturatedSubtract(sorted[end], sorted[end - 1]) > maxClosedGap) {
+        if (listsValues) {
+          addValue(Value.ofLong(sorted[start]));
+        } else {
+          addRange(new ValueRange(Value.ofLong(sorted[start]), Value.ofLong(sorted[end - 1])));
+        }
+        start = end;
       }
     }
   }

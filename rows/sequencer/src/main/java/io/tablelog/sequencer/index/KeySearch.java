@@ -12,6 +12,7 @@ import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.runtime.LazyValues;
 import io.tablelog.core.schema.PartitionField;
+import io.tablelog.core.schema.PartitionSpec;
 import io.tablelog.core.schema.PrimaryKey;
 import io.tablelog.core.schema.Value;
 import io.tablelog.jobs.markers.KeyDigests;
@@ -23,12 +24,14 @@ import io.tablelog.parquet.store.Transfers;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -68,15 +71,30 @@ public final class KeySearch {
     this.columns = IndexedColumns.of(reader.getDefinition());
   }
 
+  /** Returns the values of the current partition fields that the keys determine. */
+  public Set<Partition> listKeyPartitions() {
+    List<PartitionField> fields = listKeyedFields(reader.getDefinition().getPartitionSpec());
+    Set<Partition> partitions = new HashSet<>();
+    for (List<Value> values : selections.computeIfAbsent(fields, this::groupKeys).keySet()) {
+      Partition partition = Partition.EMPTY;
+      for (int index = 0; index < fields.size(); index++) {
+        partition = partition.appendValue(fields.get(index), values.get(index));
+      }
+      partitions.add(partition);
+    }
+    return partitions;
+  }
+
+  /** Does the part of {@link #findRows} that no later vector changes. */
+  public void probeFiles(Collection<DataFile> candidates) {
+    for (IndexedFile indexed : startProbes(candidates).values()) {
+      Transfers.awaitResult(requireNonNull(matchesByFile.get(indexed)));
+    }
+  }
+
   /** Returns every live row and every delete marker of the keys in {@code candidates}. */
   public List<StoredRow> findRows(Collection<DataFile> candidates) {
-    PrimaryKey key = reader.getDefinition().findPrimaryKey().orElseThrow();
-    IdentityHashMap<DataFile, IndexedFile> indexedFiles = new IdentityHashMap<>();
-    for (DataFile file : candidates) {
-      if (file.getLiveRowCount() > 0 || MarkerFiles.holdsMarkersOf(file, key)) {
-        startProbe(file).ifPresent(indexed -> indexedFiles.put(file, indexed));
-      }
-    }
+    IdentityHashMap<DataFile, IndexedFile> indexedFiles = startProbes(candidates);
     List<DataFile> files = List.copyOf(indexedFiles.keySet());
     Iterator<DeletedPositions> vectors =
         Transfers.awaitResult(
@@ -94,6 +112,17 @@ public final class KeySearch {
       filters.add(() -> selectRows(file, deleted, matches));
     }
     return filters.parallelStream().map(Supplier::get).flatMap(List::stream).toList();
+  }
+
+  private IdentityHashMap<DataFile, IndexedFile> startProbes(Collection<DataFile> candidates) {
+    PrimaryKey key = reader.getDefinition().findPrimaryKey().orElseThrow();
+    IdentityHashMap<DataFile, IndexedFile> indexedFiles = new IdentityHashMap<>();
+    for (DataFile file : candidates) {
+      if (file.getLiveRowCount() > 0 || MarkerFiles.holdsMarkersOf(file, key)) {
+        startProbe(file).ifPresent(indexed -> indexedFiles.put(file, indexed));
+      }
+    }
+    return indexedFiles;
   }
 
   /** Returns empty if no key belongs to the partition of {@code file}. */
@@ -179,25 +208,45 @@ public final class KeySearch {
 
   private @Nullable KeySelection selectKeys(Partition partition) {
     List<PartitionField> allFields = partition.getSpec().fields();
-    List<PartitionField> fields =
-        allFields.stream().filter(field -> findKeyColumn(field) >= 0).toList();
+    List<PartitionField> fields = listKeyedFields(partition.getSpec());
     return selections
         .computeIfAbsent(fields, this::groupKeys)
         .get(fields.stream().map(field -> partition.getValue(allFields.indexOf(field))).toList());
   }
 
+  private List<PartitionField> listKeyedFields(PartitionSpec spec) {
+    return spec.fields().stream().filter(field -> findKeyColumn(field) >= 0).toList();
+  }
+
   private Map<List<Value>, KeySelection> groupKeys(List<PartitionField> fields) {
-    List<ScalarVector> sources =
-        fields.stream()
-            .map(field -> (ScalarVector) keys.getKeys().getColumn(findKeyColumn(field)))
-            .toList();
+    // The transforms are applied once for each distinct combination of their sources.
+    RowBatch sources =
+        new RowBatch(
+            fields.stream()
+                .map(field -> columns.getKeyFields().get(findKeyColumn(field)))
+                .toList());
+    for (int index = 0; index < fields.size(); index++) {
+      sources
+          .getColumn(index)
+          .appendRange(
+              keys.getKeys().getColumn(findKeyColumn(fields.get(index))), 0, keys.getKeyCount());
+    }
+    sources.finishRows(keys.getKeyCount());
+    KeySet distinctSources = new KeySet(sources.getFields());
+    int[] sourceNumbers = distinctSources.addKeys(sources);
     Map<List<Value>, ImmutableIntArray.Builder> groups = new HashMap<>();
-    for (int keyNumber = 0; keyNumber < keys.getKeyCount(); keyNumber++) {
+    var groupsBySource = new ImmutableIntArray.Builder[distinctSources.getKeyCount()];
+    for (int number = 0; number < groupsBySource.length; number++) {
       List<Value> values = new ArrayList<>(fields.size());
-      for (ScalarVector source : sources) {
-        values.add(fields.get(values.size()).applyTransform(source.getValue(keyNumber)));
+      for (PartitionField field : fields) {
+        ScalarVector source = (ScalarVector) distinctSources.getKeys().getColumn(values.size());
+        values.add(field.applyTransform(source.getValue(number)));
       }
-      groups.computeIfAbsent(values, unused -> ImmutableIntArray.builder()).add(keyNumber);
+      groupsBySource[number] =
+          groups.computeIfAbsent(values, unused -> ImmutableIntArray.builder());
+    }
+    for (int keyNumber = 0; keyNumber < sourceNumbers.length; keyNumber++) {
+      groupsBySource[sourceNumbers[keyNumber]].add(keyNumber);
     }
     return new HashMap<>(
         Maps.transformValues(groups, keyNumbers -> new KeySelection(keys, keyNumbers.build())));

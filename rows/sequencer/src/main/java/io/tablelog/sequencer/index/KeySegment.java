@@ -53,6 +53,10 @@ final class KeySegment {
   private final IndexedColumns layout;
   private final int firstPosition;
   private final List<PackedColumn> columns;
+
+  /** Null for a range of a sorted file, whose bounds have excluded most absent keys. */
+  private final @Nullable HashFilter filter;
+
   private final int bucketCount;
 
   /** The index of each bucket's first entry, and the number of entries. */
@@ -66,6 +70,7 @@ final class KeySegment {
     firstPosition = builder.firstPosition;
     columns = builder.columns.stream().map(PackedColumn.Builder::build).toList();
     int[] hashes = builder.hashes;
+    filter = builder.hasBounds ? null : new HashFilter(hashes);
     bucketCount = hashes.length / ROWS_PER_BUCKET + 1;
     int[] starts = new int[bucketCount + 1];
     for (int hash : hashes) {
@@ -85,6 +90,7 @@ final class KeySegment {
 
   long getByteCount() {
     return OVERHEAD_BYTE_COUNT
+        + (filter == null ? 0 : filter.getByteCount())
         + bucketStarts.getByteCount()
         + entries.getByteCount()
         + columns.stream().mapToLong(PackedColumn::getByteCount).sum();
@@ -92,9 +98,11 @@ final class KeySegment {
 
   /** Returns at most one match for each key, among the rows that are not in {@code excluded}. */
   List<Match> findMatches(KeySet keys, ImmutableIntArray keyNumbers, DeletedPositions excluded) {
+    ImmutableIntArray candidates =
+        filter == null ? keyNumbers : filter.selectKeys(keys, keyNumbers);
     List<Match> matches = new ArrayList<>();
-    for (int index = 0; index < keyNumbers.length(); index++) {
-      int keyNumber = keyNumbers.get(index);
+    for (int index = 0; index < candidates.length(); index++) {
+      int keyNumber = candidates.get(index);
       int hash = keys.getHash(keyNumber);
       int bucket = computeBucket(hash);
       int end = (int) bucketStarts.getLong(bucket + 1);
@@ -147,11 +155,13 @@ final class KeySegment {
     private final int firstPosition;
     private final List<PackedColumn.Builder> columns;
     private final int[] hashes;
+    private final boolean hasBounds;
     private int rowCount;
 
     Builder(IndexedColumns layout, PageBounds range) {
       this.layout = layout;
       firstPosition = range.start();
+      hasBounds = range.lower() != null;
       columns =
           layout.fields().stream()
               .map(field -> new PackedColumn.Builder(field, range.getRowCount()))
