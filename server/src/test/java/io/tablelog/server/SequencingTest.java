@@ -1,5 +1,7 @@
 package io.tablelog.server;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -76,6 +78,8 @@ class SequencingTest extends SequencingFixture {
     assertThat(nodes.get(0).uploadCount).hasPositiveValue();
     assertThat(fetchPath(nodes.get(0).server, "/metrics").body())
         .contains("tablelog_sequencer_batches_total{outcome=");
+    JsonNode status = new ObjectMapper().readTree(fetchPath(nodes.get(0).server, "/status.json").body());
+    assertThat(status.at("/tables/0/commits/batch_p99_ms").asDouble()).isPositive();
   }
 
   @Test
