@@ -1,10 +1,10 @@
 package io.tablelog.server;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.tablelog.client.BatchId;
@@ -78,7 +78,8 @@ class SequencingTest extends SequencingFixture {
     assertThat(nodes.get(0).uploadCount).hasPositiveValue();
     assertThat(fetchPath(nodes.get(0).server, "/metrics").body())
         .contains("tablelog_sequencer_batches_total{outcome=");
-    JsonNode status = new ObjectMapper().readTree(fetchPath(nodes.get(0).server, "/status.json").body());
+    JsonNode status =
+        new ObjectMapper().readTree(fetchPath(nodes.get(0).server, "/status.json").body());
     assertThat(status.at("/tables/0/commits/batch_p99_ms").asDouble()).isPositive();
   }
 

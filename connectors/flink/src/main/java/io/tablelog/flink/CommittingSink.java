@@ -22,11 +22,9 @@ import io.tablelog.flink.sink.commit.BatchCommitter;
 import io.tablelog.flink.sink.commit.CutOverCheck;
 import io.tablelog.flink.sink.graph.ChangeOperator;
 import io.tablelog.flink.sink.graph.JobInput;
-import io.tablelog.flink.sink.graph.OriginPartitioner;
 import io.tablelog.flink.sink.graph.SubmissionChecks;
 import io.tablelog.flink.sink.write.BatchWriter;
 import io.tablelog.flink.sink.write.ChangeWriter;
-import io.tablelog.flink.sink.write.KeyOrigins;
 import io.tablelog.flink.sink.write.TablelogSinkWriter;
 import io.tablelog.parquet.write.TableWriter;
 import java.io.Serializable;
@@ -80,9 +78,6 @@ final class CommittingSink extends TablelogSink
   private SinkSettings settings;
   private boolean isBatchMode;
   private boolean hasPeriodicCheckpoints;
-  private KeyOrigins.Check orderCheck = KeyOrigins.Check.NONE;
-  private KeyOrigins.Check rescaledOrderCheck = KeyOrigins.Check.NONE;
-  private int plannedWriterCount = Integer.MAX_VALUE;
   private ImmutableList<TargetRead> targetReads = ImmutableList.of();
 
   /** Creates a sink of the DataStream API. */
@@ -139,17 +134,8 @@ final class CommittingSink extends TablelogSink
     if (!settings.upserts() || receivesBatches) {
       return rows;
     }
-    DataStream<Row> changes =
-        settings.hasSequenceColumn()
-                || settings.assumesOrderedChanges()
-                || SubmissionChecks.isBatchMode(rows)
-            ? rows
-            : OriginPartitioner.markOrigins(rows);
-    boolean checksOrigins = changes.getTransformation().getId() != rows.getTransformation().getId();
     return ChangeOperator.shuffleChanges(
-        changes,
-        "tablelog-changes",
-        () -> new ChangeOperator.ForDataStream(settings.definition(), checksOrigins));
+        rows, "tablelog-changes", () -> new ChangeOperator.ForDataStream(settings));
   }
 
   private BatchWriter.Factory createWriterFactory(WriterInitContext context) {
@@ -157,18 +143,22 @@ final class CommittingSink extends TablelogSink
       return BatchWriter.createAppendFactory(settings.definition(), (files, row) -> {});
     }
     if (settings.upserts()) {
-      boolean isRescaled = context.getTaskInfo().getNumberOfParallelSubtasks() > plannedWriterCount;
       var mode =
           new ChangeWriter.Mode(
-              statement.defersDeletes(),
-              isRescaled ? rescaledOrderCheck : orderCheck,
-              settings.allowsIgnoredChanges());
+              statement.defersDeletes(), checksOrder(), settings.allowsIgnoredChanges());
       return (store, allocatePath, rowListener) ->
           new ChangeWriter(settings.definition(), mode, store, allocatePath, rowListener);
     }
     return BatchWriter.createAppendFactory(
         settings.definition(),
         receivesBatches ? CommittingSink::writeBatch : createRowConsumer(context));
+  }
+
+  /** In batch mode, the rows of a SQL query have no order. */
+  private boolean checksOrder() {
+    return !settings.hasSequenceColumn()
+        && !settings.allowsUnorderedChanges()
+        && !(receivesBatches && isBatchMode);
   }
 
   /** A table without commits may be that of a statement whose job failed, so a rerun fills it. */
@@ -250,33 +240,11 @@ final class CommittingSink extends TablelogSink
   private void inspectInput(DataStream<?> results) {
     JobInput input = new JobInput(results.getTransformation());
     ChangeOperator.restoreParallelism(input);
+    ChangeOperator.markOnlyOperator(input);
     if (settings.upserts() && settings.hasSequenceColumn()) {
       SubmissionChecks.checkSequenceColumn(input, settings);
-    } else if (settings.upserts() && !receivesBatches) {
-      SubmissionChecks.checkChangelogOrder(results, settings);
-      orderCheck =
-          SubmissionChecks.selectOrderCheck(
-              results, settings, /* isSql= */ false, /* isRescaled= */ false);
-    } else if (settings.upserts() && !SubmissionChecks.isBatchMode(results)) {
-      // Flink's planner orders only updates. In batch mode, the rows of a query have no order.
-      orderCheck =
-          SubmissionChecks.selectOrderCheck(
-              results, settings, /* isSql= */ true, /* isRescaled= */ false);
-      rescaledOrderCheck =
-          SubmissionChecks.selectOrderCheck(
-              results, settings, /* isSql= */ true, /* isRescaled= */ true);
-      plannedWriterCount = SubmissionChecks.getPlannedWriterCount(results);
-      // A rescaling can leave the number of writers unchanged, or lower it.
-      if (orderCheck == KeyOrigins.Check.NONE
-          && rescaledOrderCheck == KeyOrigins.Check.DIFFERENT_ORIGINS
-          && ChangeOperator.streamOperators(input).count() == 1) {
-        // As planned, all changes have one origin, so only a rescaled job can fail this check.
-        orderCheck = rescaledOrderCheck;
-        ChangeOperator.markOnlyOperator(input);
-      } else if (rescaledOrderCheck == KeyOrigins.Check.ALL_CHANGES
-          && orderCheck != KeyOrigins.Check.ALL_CHANGES) {
-        SubmissionChecks.enableChannelChecks(results);
-      }
+    } else if (settings.upserts() && receivesBatches) {
+      ChangeOperator.inspectSqlPlan(input, results.getExecutionEnvironment());
     }
     if (settings.upserts() || input.hasTableChangelog()) {
       // An unaligned barrier could separate the old rows of an update or a commit from its new

@@ -110,9 +110,7 @@ final class SqlSink implements DynamicTableSink {
                   ChangeOperator.shuffleChanges(
                       rows,
                       provider.generateUid("tablelog-changes").orElse(null),
-                      () ->
-                          new ChangeOperator.ForSql(
-                              settings.definition(), type, converters, namedColumns)));
+                      () -> new ChangeOperator.ForSql(settings, type, converters, namedColumns)));
     }
     BatchingOperator batching =
         new BatchingOperator(settings.definition(), (RowType) rowType.getLogicalType(), converters);

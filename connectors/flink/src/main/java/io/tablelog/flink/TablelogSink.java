@@ -56,6 +56,7 @@ public abstract class TablelogSink implements Sink<Row> {
     private boolean allowsIgnoredChanges;
     private boolean assumesAlignedState;
     private boolean assumesOrderedChanges;
+    private boolean allowsUnorderedChanges;
     private boolean upserts;
 
     private Builder(String warehouse, String tableName) {
@@ -157,11 +158,21 @@ public abstract class TablelogSink implements Sink<Row> {
     }
 
     /**
-     * Declares that the changes of a key reach the sink in the intended order, although the job has
-     * rebalanced or sorted their input, as when a keyed function computes them from its state.
+     * Declares that each subtask before the sink emits the changes of a key in the intended order.
+     * Otherwise that is known only if the sink is chained to its source, and any other job fails at
+     * two different changes of one key in a checkpoint.
      */
     public Builder setAssumeOrderedChanges(boolean assumed) {
       assumesOrderedChanges = assumed;
+      return this;
+    }
+
+    /**
+     * Sets whether any of a key's changes in a checkpoint may win. The writers then check no order,
+     * and do not hold the checkpoint's keys in their heaps.
+     */
+    public Builder setAllowUnorderedChanges(boolean allowed) {
+      allowsUnorderedChanges = allowed;
       return this;
     }
 
@@ -213,6 +224,7 @@ public abstract class TablelogSink implements Sink<Row> {
             allowsIgnoredChanges,
             assumesAlignedState,
             assumesOrderedChanges,
+            allowsUnorderedChanges,
             upserts);
       }
     }

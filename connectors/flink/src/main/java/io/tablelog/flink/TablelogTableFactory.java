@@ -66,6 +66,8 @@ public final class TablelogTableFactory
       ConfigOptions.key("assume-aligned-state").booleanType().defaultValue(false);
   private static final ConfigOption<Boolean> ASSUME_ORDERED_CHANGES =
       ConfigOptions.key("assume-ordered-changes").booleanType().defaultValue(false);
+  private static final ConfigOption<Boolean> ALLOW_UNORDERED_CHANGES =
+      ConfigOptions.key("allow-unordered-changes").booleanType().defaultValue(false);
   private static final ConfigOption<Boolean> ASSUME_INSERT =
       ConfigOptions.key("assume-insert").booleanType().defaultValue(false);
   private static final ConfigOption<Boolean> STREAMING =
@@ -108,6 +110,7 @@ public final class TablelogTableFactory
             ALLOW_IGNORED_CHANGES,
             ASSUME_ALIGNED_STATE,
             ASSUME_ORDERED_CHANGES,
+            ALLOW_UNORDERED_CHANGES,
             ASSUME_INSERT,
             UPSERT,
             WRITER_ID,
@@ -242,6 +245,7 @@ public final class TablelogTableFactory
             .setAllowNonRestoredState(options.get(ALLOW_NON_RESTORED_STATE))
             .setAllowUndoneBatches(options.get(ALLOW_UNDONE_BATCHES))
             .setAssumeOrderedChanges(options.get(ASSUME_ORDERED_CHANGES))
+            .setAllowUnorderedChanges(options.get(ALLOW_UNORDERED_CHANGES))
             .setAssumeAlignedState(options.get(ASSUME_ALIGNED_STATE))
             .setAllowIgnoredChanges(options.get(ALLOW_IGNORED_CHANGES))
             .setConfiguration(context.getConfiguration());

@@ -3,13 +3,10 @@ package io.tablelog.flink;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.google.common.base.Throwables;
 import com.google.common.collect.Streams;
 import io.tablelog.client.Table;
 import io.tablelog.core.schema.TableDefinition;
-import io.tablelog.testing.KnownBugs;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,7 +107,8 @@ class ChangeOrderTest extends KeyedTableFixture {
     assertThat(readRows(mirror)).containsExactly("[1, 20]");
   }
 
-  private void copyChangelog(String mode, boolean shufflesByKey) throws Exception {
+  private void copyChangelog(String mode, boolean shufflesByKey, boolean declaresOrder)
+      throws Exception {
     StreamExecutionEnvironment environment =
         createEnvironment(Map.of("execution.runtime-mode", mode));
     DataStream<Row> changes =
@@ -128,22 +126,24 @@ class ChangeOrderTest extends KeyedTableFixture {
         .filter(row -> true)
         .keyBy(row -> row.<Long>getFieldAs(0), Types.LONG)
         .filter(row -> true)
-        .sinkTo(createSink().setUpsert(true).build())
+        .sinkTo(createSink().setAssumeOrderedChanges(declaresOrder).setUpsert(true).build())
         .uid("sink");
     environment.execute();
   }
 
   @Test
-  void refusesToRebalanceTheChangelogOfATable() throws Exception {
+  void copiesAKeyedChangelogOnlyAfterADeclaration() throws Exception {
     Table input = createKeyedTable("input");
     upsertRow(input, Map.of("id", 1, "tag", "old"));
     upsertRow(input, Map.of("id", 1, "tag", "new"));
 
-    assertThatThrownBy(() -> copyChangelog("STREAMING", false))
-        .hasStackTraceContaining("rebalance");
-    assertThatThrownBy(() -> copyChangelog("BATCH", true)).hasStackTraceContaining("sorts");
+    assertThatThrownBy(() -> copyChangelog("STREAMING", false, false))
+        .hasStackTraceContaining("setAssumeOrderedChanges");
+    assertThatThrownBy(() -> copyChangelog("BATCH", true, false))
+        .hasStackTraceContaining("setAssumeOrderedChanges");
+    assertThat(readRows(table)).isEmpty();
 
-    copyChangelog("STREAMING", true);
+    copyChangelog("STREAMING", true, true);
     assertThat(readRows(table)).containsExactly("[1, new, null]");
   }
 
@@ -174,7 +174,11 @@ class ChangeOrderTest extends KeyedTableFixture {
                         .forEach(index -> output.collect(Row.of(index % 11, "" + index / 11))),
                 ROW_TYPE);
     (shufflesByKey ? changes.keyBy(row -> row.<Long>getFieldAs(0), Types.LONG) : changes)
-        .sinkTo(createSink().setUpsert(true).build())
+        .sinkTo(
+            createSink()
+                .setAssumeOrderedChanges(shufflesByKey || !chainsOperators)
+                .setUpsert(true)
+                .build())
         .uid("sink")
         .setParallelism(3);
 
@@ -272,18 +276,18 @@ class ChangeOrderTest extends KeyedTableFixture {
   void upsertsTheResultsOfAKeyedOperatorAfterARebalance() throws Exception {
     UnaryOperator<DataStream<Row>> reduce =
         rows -> shuffleByKey(rows).reduce((first, second) -> Row.of(0L, "reduced"));
-    upsertMergedChanges(createSink(), 0, reduce);
+    upsertMergedChanges(createSink().setAssumeOrderedChanges(true), 0, reduce);
     assertThat(readRows(table)).containsExactly("[0, reduced, null]");
 
     upsertMergedChanges(
-        createSink(),
+        createSink().setAssumeOrderedChanges(true),
         0,
         rows ->
             shuffleByKey(rows).countWindow(2, 1).reduce((first, second) -> Row.of(0L, "window")));
     assertThat(readRows(table)).containsExactly("[0, window, null]");
 
     upsertMergedChanges(
-        createSink(),
+        createSink().setAssumeOrderedChanges(true),
         0,
         rows -> {
           var session = StreamTableEnvironment.create(rows.getExecutionEnvironment());
@@ -370,7 +374,7 @@ class ChangeOrderTest extends KeyedTableFixture {
                 .setParallelism(1))
         .connect(rules.broadcast())
         .flatMap(new RuleIgnorer(), ROW_TYPE)
-        .sinkTo(createSink().setUpsert(true).build())
+        .sinkTo(createSink().setAssumeOrderedChanges(true).setUpsert(true).build())
         .uid("sink");
 
     environment.execute();
@@ -416,7 +420,7 @@ class ChangeOrderTest extends KeyedTableFixture {
         .sinkTo(createSink().setUpsert(true).build())
         .uid("sink");
 
-    assertThatThrownBy(environment::execute).hasStackTraceContaining("sorted them in batch mode");
+    assertThatThrownBy(environment::execute).hasStackTraceContaining("may have reordered them");
     assertThat(readRows(table)).isEmpty();
   }
 
@@ -451,20 +455,23 @@ class ChangeOrderTest extends KeyedTableFixture {
     environment.execute();
   }
 
-  @Test
-  void failsIfAKeyByOfAnotherColumnSeparatesTheChangesOfAKey() throws Exception {
-    assertThatThrownBy(() -> upsertChangesKeyedByTag(createSink(), rows -> rows))
-        .hasStackTraceContaining("through several subtasks");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsIfAKeyByOfAnotherColumnSeparatesTheChangesOfAKey(boolean declaresOrder)
+      throws Exception {
+    TablelogSink.Builder sink = createSink().setAssumeOrderedChanges(declaresOrder);
+    assertThatThrownBy(() -> upsertChangesKeyedByTag(sink, rows -> rows))
+        .hasStackTraceContaining("an older one could win");
     assertThat(readRows(table)).isEmpty();
 
-    upsertChangesKeyedByTag(createSink().setAssumeOrderedChanges(true), rows -> rows);
+    upsertChangesKeyedByTag(createSink().setAllowUnorderedChanges(true), rows -> rows);
     assertThat(readRows(table)).hasSize(1);
   }
 
   @Test
   void failsIfAFinalKeyByMergesTheSeparatedChangesOfAKey() throws Exception {
     assertThatThrownBy(() -> upsertChangesKeyedByTag(createSink(), ChangeOrderTest::shuffleByKey))
-        .hasStackTraceContaining("through several subtasks");
+        .hasStackTraceContaining("may have reordered them");
     assertThat(readRows(table)).isEmpty();
 
     upsertChangesKeyedByTag(
@@ -486,7 +493,7 @@ class ChangeOrderTest extends KeyedTableFixture {
                 .setParallelism(1)
                 .keyBy(row -> row.<Long>getFieldAs(0) % 7, Types.LONG)
                 .filter(row -> true));
-    changes.sinkTo(createSink().setUpsert(true).build()).uid("sink");
+    changes.sinkTo(createSink().setAssumeOrderedChanges(true).setUpsert(true).build()).uid("sink");
     changes.process(new TimestampRejecter(), ROW_TYPE).sinkTo(new DiscardingSink<>());
 
     environment.execute();
@@ -504,18 +511,41 @@ class ChangeOrderTest extends KeyedTableFixture {
     }
   }
 
-  @Test
-  void failsIfASecondKeyByMergesTheSeparatedChangesOfAKey() throws Exception {
-    Throwable failure =
-        catchThrowable(
-            () ->
-                upsertChangesKeyedByTag(
-                    createSink(), rows -> shuffleByKey(rows).filter(row -> true)));
+  @ParameterizedTest
+  @ValueSource(strings = {"keyBy", "singleSubtask", "union"})
+  void failsIfAnOperatorHidesTheMergeOfSeparatedChanges(String merge) {
+    UnaryOperator<DataStream<Row>> mergeChanges =
+        rows ->
+            switch (merge) {
+              case "keyBy" -> shuffleByKey(rows).filter(row -> true);
+              case "union" -> shuffleByKey(rows.union(rows.filter(row -> false)));
+              default -> rows.filter(row -> true).setParallelism(1);
+            };
 
-    KnownBugs.expectFailure(
-        "flink-second-key-by-hides-reordering",
-        "not to be null",
-        () -> assertThat(failure).isNotNull());
+    assertThatThrownBy(() -> upsertChangesKeyedByTag(createSink(), mergeChanges))
+        .hasStackTraceContaining("may have reordered them");
+    assertThat(readRows(table)).isEmpty();
+  }
+
+  @Test
+  void failsIfASqlSinkGetsChangesThatADataStreamHasSeparatedAndMerged() {
+    StreamExecutionEnvironment environment = createEnvironment(Map.of());
+    StreamTableEnvironment session = StreamTableEnvironment.create(environment);
+    DataStream<Row> separated =
+        environment
+            .fromData(List.of(Row.of(0L, "first"), Row.of(0L, "last")), ROW_TYPE)
+            .keyBy(row -> row.<String>getFieldAs(1), Types.STRING)
+            .filter(row -> true);
+    session.createTemporaryView("changes", shuffleByKey(separated).filter(row -> true));
+    session.executeSql(
+        "CREATE CATALOG lake WITH ('type' = 'tablelog', 'warehouse' = '%s')"
+            .formatted(getWarehouse()));
+    session.getConfig().set("table.exec.sink.require-on-conflict", "false");
+    String insert = "INSERT INTO lake.`default`.t (id, tag) SELECT id, tag FROM changes";
+
+    assertThatThrownBy(() -> session.executeSql(insert).await())
+        .hasStackTraceContaining("may have reordered them");
+    assertThat(readRows(table)).isEmpty();
   }
 
   /** The overrides change a vertex's parallelism after the submission, as the autoscaler does. */
@@ -529,7 +559,7 @@ class ChangeOrderTest extends KeyedTableFixture {
         .flatMap(new RuleIgnorer(), ROW_TYPE)
         .name("rescaled")
         .uid("rescaled")
-        .sinkTo(createSink().setUpsert(true).build())
+        .sinkTo(createSink().setAssumeOrderedChanges(true).setUpsert(true).build())
         .uid("sink");
     JobGraph job = environment.getStreamGraph().getJobGraph();
     String vertexId =
@@ -553,7 +583,7 @@ class ChangeOrderTest extends KeyedTableFixture {
     changes
         .filter(row -> "last".equals(row.getField(1)))
         .union(changes.filter(row -> "first".equals(row.getField(1))))
-        .sinkTo(createSink().setUpsert(true).build())
+        .sinkTo(createSink().setAssumeOrderedChanges(true).setUpsert(true).build())
         .uid("sink");
 
     assertThatThrownBy(environment::execute).hasStackTraceContaining("through several subtasks");
@@ -570,7 +600,7 @@ class ChangeOrderTest extends KeyedTableFixture {
         .sinkTo(createSink().setUpsert(true).build())
         .uid("sink");
 
-    assertThatThrownBy(environment::execute).hasStackTraceContaining("through several subtasks");
+    assertThatThrownBy(environment::execute).hasStackTraceContaining("an older one could win");
   }
 
   @Test
@@ -579,7 +609,7 @@ class ChangeOrderTest extends KeyedTableFixture {
 
     assertThatThrownBy(
             () -> session.executeSql(INSERT_GROUPS + " UNION ALL " + SELECT_TOTAL).await())
-        .hasStackTraceContaining("rebalanced and merged");
+        .hasStackTraceContaining("may have reordered them");
   }
 
   /**
@@ -638,17 +668,17 @@ class ChangeOrderTest extends KeyedTableFixture {
             : SELECT_GROUPS + " UNION ALL " + SELECT_TOTAL;
 
     assertThatThrownBy(() -> executeRescaledJob(parallelism, Map.of(option, value), query))
-        .hasStackTraceContaining("rebalanced and merged");
+        .hasStackTraceContaining("may have reordered them");
   }
 
-  /** In reactive mode, two writers imply that the union has two subtasks. */
+  /** The test's cluster has no adaptive scheduler, so the union keeps its one subtask. */
   @Test
-  void failsForATotalInTheFirstBranchInReactiveModeWithoutRescaling() {
-    TableEnvironment session = createCountSession(2, Map.of("scheduler-mode", "REACTIVE"));
-    String insert = "INSERT INTO counts " + SELECT_TOTAL + " UNION ALL " + SELECT_GROUPS;
+  void upsertsATotalInTheFirstBranchInReactiveModeUntilTheJobIsRescaled() throws Exception {
+    createCountSession(2, Map.of("scheduler-mode", "REACTIVE"))
+        .executeSql("INSERT INTO counts " + SELECT_TOTAL + " UNION ALL " + SELECT_GROUPS)
+        .await();
 
-    assertThatThrownBy(() -> session.executeSql(insert).await())
-        .hasStackTraceContaining("rebalanced and merged");
+    assertCountsWithTotal();
   }
 
   @Test
@@ -764,24 +794,20 @@ class ChangeOrderTest extends KeyedTableFixture {
 
     assertThatThrownBy(
             () -> session.executeSql(INSERT_GROUPS + " UNION ALL " + SELECT_TOTAL).await())
-        .hasStackTraceContaining("rebalanced and merged");
+        .hasStackTraceContaining("may have reordered them");
   }
 
   /** The second branch has one row, so its rebalance changes no order. */
   @Test
-  void upsertsAUnionOfGroupsAndARowOfAnotherParallelism() throws Exception {
+  void upsertsAUnionOfAnotherParallelismAfterADeclaration() throws Exception {
     TableEnvironment session = createCountSession(2, Map.of());
     String insert =
         "INSERT INTO counts %s "
             + SELECT_GROUPS
             + " UNION ALL SELECT -1, 12 FROM ids /*+ OPTIONS('scan.parallelism' = '1') */ WHERE id = 0";
 
-    Throwable failure = catchThrowable(() -> session.executeSql(insert.formatted("")).await());
-    KnownBugs.expectFailure(
-        "flink-ordered-union-is-refused",
-        "rebalanced and merged",
-        () ->
-            assertThat(failure == null ? "" : Throwables.getStackTraceAsString(failure)).isEmpty());
+    assertThatThrownBy(() -> session.executeSql(insert.formatted("")).await())
+        .hasStackTraceContaining("assume-ordered-changes");
 
     session
         .executeSql(insert.formatted("/*+ OPTIONS('assume-ordered-changes' = 'true') */"))
@@ -825,7 +851,7 @@ class ChangeOrderTest extends KeyedTableFixture {
                         INSERT_GROUPS
                             + " UNION ALL SELECT -1, SUM(amount) FROM (VALUES (1), (2)) AS amounts (amount)")
                     .await())
-        .hasStackTraceContaining("rebalanced and merged");
+        .hasStackTraceContaining("may have reordered them");
   }
 
   /** A union has the parallelism of its first branch. */
@@ -873,7 +899,7 @@ class ChangeOrderTest extends KeyedTableFixture {
     changes
         .filter(row -> true)
         .keyBy(row -> row.<Long>getFieldAs("id"), Types.LONG)
-        .sinkTo(createSink().setUpsert(true).build())
+        .sinkTo(createSink().setAssumeOrderedChanges(true).setUpsert(true).build())
         .uid("sink");
     changes.getExecutionEnvironment().execute();
 

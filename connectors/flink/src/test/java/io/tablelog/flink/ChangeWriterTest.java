@@ -15,7 +15,6 @@ import io.tablelog.flink.sink.commit.ChangeCommit;
 import io.tablelog.flink.sink.commit.ReadValidator;
 import io.tablelog.flink.sink.write.ChangeRouter;
 import io.tablelog.flink.sink.write.ChangeWriter;
-import io.tablelog.flink.sink.write.KeyOrigins;
 import io.tablelog.flink.sink.write.TablelogSinkWriter;
 import io.tablelog.flink.sink.write.WriterLease;
 import java.io.IOException;
@@ -67,7 +66,7 @@ class ChangeWriterTest {
           new ChangeWriter(
               table.getDefinition(),
               new ChangeWriter.Mode(
-                  defersDeletes, KeyOrigins.Check.NONE, /* allowsIgnoredChanges= */ true),
+                  defersDeletes, /* checksOrder= */ false, /* allowsIgnoredChanges= */ true),
               table.getObjectStore(),
               new WriterLease(table, Duration.ofDays(1))::allocatePath,
               rows -> {});
@@ -77,7 +76,9 @@ class ChangeWriterTest {
         sendChange(
             routers.computeIfAbsent(
                 change.charAt(0),
-                subtask -> new ChangeRouter(table.getDefinition(), writer::writeRecord)),
+                subtask ->
+                    new ChangeRouter(
+                        table.getDefinition(), /* isOrdered= */ true, writer::writeRecord)),
             change.substring(1, 3),
             Long.parseLong(change.substring(3)));
       }
@@ -118,7 +119,7 @@ class ChangeWriterTest {
                     settings.definition(),
                     new ChangeWriter.Mode(
                         /* defersDeletes= */ false,
-                        KeyOrigins.Check.NONE,
+                        /* checksOrder= */ false,
                         /* allowsIgnoredChanges= */ true),
                     store,
                     allocatePath,
@@ -126,7 +127,8 @@ class ChangeWriterTest {
             UnregisteredMetricsGroup.createSinkWriterMetricGroup())) {
       writer.enableRowDigest();
       List<Row> records = new ArrayList<>();
-      ChangeRouter router = new ChangeRouter(settings.definition(), records::add);
+      ChangeRouter router =
+          new ChangeRouter(settings.definition(), /* isOrdered= */ true, records::add);
       for (String change : Splitter.on(' ').split(changes)) {
         sendChange(router, change.substring(0, 2), Long.parseLong(change.substring(2)));
       }

@@ -18,7 +18,6 @@ import io.tablelog.flink.sink.commit.FormerKey;
 import io.tablelog.flink.sink.commit.ReadValidator;
 import io.tablelog.flink.sink.write.ChangeRouter;
 import io.tablelog.flink.sink.write.ChangeWriter;
-import io.tablelog.flink.sink.write.KeyOrigins;
 import io.tablelog.flink.sink.write.WriterLease;
 import io.tablelog.sequencer.ChangeBatch;
 import io.tablelog.sequencer.KeyedTable;
@@ -378,11 +377,15 @@ class UpsertSinkTest extends KeyedTableFixture {
       ChangeWriter writer =
           new ChangeWriter(
               table.getDefinition(),
-              new ChangeWriter.Mode(false, KeyOrigins.Check.NONE),
+              new ChangeWriter.Mode(
+                  /* defersDeletes= */ false,
+                  /* checksOrder= */ false,
+                  /* allowsIgnoredChanges= */ false),
               table.getObjectStore(),
               lease::allocatePath,
               rows -> {});
-      ChangeRouter router = new ChangeRouter(table.getDefinition(), writer::writeRecord);
+      ChangeRouter router =
+          new ChangeRouter(table.getDefinition(), /* isOrdered= */ true, writer::writeRecord);
       for (long eventId = start; eventId < start + 25; eventId++) {
         for (Row row : generateEvent(eventId)) {
           router.addChange(

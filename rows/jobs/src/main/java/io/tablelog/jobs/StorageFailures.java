@@ -20,7 +20,8 @@ public final class StorageFailures {
     }
   }
 
-  public static RuntimeException translateFailure(StorageException failure) {
+  /** Maps a failure of storage or of the core to a public exception. */
+  public static RuntimeException translateFailure(RuntimeException failure) {
     return Failures.translateFailure(failure);
   }
 

@@ -7,6 +7,7 @@ import io.tablelog.client.internal.catalog.FormerDrops;
 import io.tablelog.core.cleanup.CleanupOptions;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.jobs.ProgressListener;
 import io.tablelog.jobs.StorageFailures;
@@ -141,7 +142,7 @@ public final class MaintenanceWorker implements AutoCloseable {
     try {
       return new PurgeJob(catalog, name, version, options, fileStores, copier, coversOnlyDirectory)
           .runPurge(priorityFilter);
-    } catch (StorageException failure) {
+    } catch (StorageException | ServiceException failure) {
       throw StorageFailures.translateFailure(failure);
     }
   }

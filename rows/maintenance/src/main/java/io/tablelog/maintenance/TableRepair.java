@@ -30,6 +30,7 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.HedgingObjectStore;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
+import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.TableState;
 import io.tablelog.jobs.StorageFailures;
 import io.tablelog.parquet.store.FileStores;
@@ -106,7 +107,7 @@ public final class TableRepair {
     } catch (DamagedPartException | CorruptLogException damage) {
       throw new TablelogException(
           "Cannot repair table %s: %s".formatted(name, damage.getMessage()), damage);
-    } catch (StorageException failure) {
+    } catch (StorageException | ServiceException failure) {
       throw StorageFailures.translateFailure(failure);
     }
   }
@@ -116,7 +117,11 @@ public final class TableRepair {
    * table from opening. Returns false, and changes nothing, if the hint is not beyond the log.
    */
   public boolean acceptLogTruncation() {
-    return StorageFailures.callTranslated(this::lowerHint);
+    try {
+      return lowerHint();
+    } catch (StorageException | ServiceException failure) {
+      throw StorageFailures.translateFailure(failure);
+    }
   }
 
   private boolean lowerHint() {

@@ -32,6 +32,7 @@ public record SinkSettings(
     boolean allowsIgnoredChanges,
     boolean assumesAlignedState,
     boolean assumesOrderedChanges,
+    boolean allowsUnorderedChanges,
     boolean upserts)
     implements Serializable {
   public SinkSettings withWriterId(String newWriterId) {
@@ -49,6 +50,7 @@ public record SinkSettings(
         allowsIgnoredChanges,
         assumesAlignedState,
         assumesOrderedChanges,
+        allowsUnorderedChanges,
         upserts);
   }
 

@@ -1,14 +1,14 @@
 package io.tablelog.flink.sink.graph;
 
-import static com.google.common.collect.MoreCollectors.onlyElement;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.flink.row.RowConverter;
 import io.tablelog.flink.row.RowDataConverter;
+import io.tablelog.flink.sink.SinkSettings;
 import io.tablelog.flink.sink.write.ChangeRouter;
-import io.tablelog.flink.sink.write.KeyOrigins;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -18,7 +18,10 @@ import org.apache.flink.api.common.ExecutionConfig;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.dag.Transformation;
+import org.apache.flink.configuration.PipelineOptions;
+import org.apache.flink.runtime.io.network.partition.consumer.IndexedInputGate;
 import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.ChainingStrategy;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
@@ -44,17 +47,18 @@ import org.jspecify.annotations.Nullable;
  * state, because it emits all changes before each checkpoint barrier.
  */
 public abstract class ChangeOperator<T> extends AbstractStreamOperator<Row>
-    implements OneInputStreamOperator<T, Row>, OutputTypeConfigurable<Row> {
+    implements OneInputStreamOperator<T, Row> {
   private static final long serialVersionUID = 1;
 
   final TableDefinition definition;
   transient ChangeRouter router;
+  private final boolean assumesOrder;
   private boolean isOnlyOperator;
-  private transient int jobParallelism = ExecutionConfig.PARALLELISM_DEFAULT;
 
   @SuppressWarnings("NullAway.Init")
-  private ChangeOperator(TableDefinition definition) {
-    this.definition = definition;
+  private ChangeOperator(SinkSettings settings) {
+    this.definition = settings.definition();
+    this.assumesOrder = settings.assumesOrderedChanges();
   }
 
   /** Returns the batches of {@code rows}, partitioned by key. */
@@ -102,36 +106,30 @@ public abstract class ChangeOperator<T> extends AbstractStreamOperator<Row>
     streamOperators(input).forEach(ChangeOperator::copyInputParallelism);
   }
 
-  public static Stream<Transformation<?>> streamOperators(JobInput input) {
-    return input.streamNodes().filter(node -> JobInput.hasOperator(node, ChangeOperator.class));
-  }
-
-  /** Returns the job's parallelism once Flink has added the operators to its stream graph. */
-  static int getJobParallelism(JobInput input) {
-    return getOperator(streamOperators(input).findFirst().orElseThrow()).jobParallelism;
-  }
-
-  /**
-   * Makes a SQL operator refuse different changes of a key if an input has several channels, or the
-   * operator has more subtasks than {@code maxSubtaskCount}.
-   */
-  static void enableChannelCheck(Transformation<?> node, int maxSubtaskCount) {
-    var operator = (ForSql) getOperator(node);
-    operator.checksChannels = true;
-    operator.maxSubtaskCount = maxSubtaskCount;
-  }
-
-  /**
-   * Exempts the changes of a sink's only operator from the writers' check if it has one subtask.
-   */
+  /** Lets a sink's only operator spare the writers their check while it has one subtask. */
   public static void markOnlyOperator(JobInput input) {
-    getOperator(streamOperators(input).collect(onlyElement())).isOnlyOperator = true;
+    List<Transformation<?>> nodes = streamOperators(input).toList();
+    if (nodes.size() == 1 && getOperator(nodes.get(0)) instanceof ChangeOperator<?> operator) {
+      operator.isOnlyOperator = true;
+    }
   }
 
-  private static ChangeOperator<?> getOperator(Transformation<?> node) {
-    var factory =
-        (SimpleOperatorFactory<?>) ((OneInputTransformation<?, ?>) node).getOperatorFactory();
-    return (ChangeOperator<?>) factory.getOperator();
+  /** Tells each SQL operator whether its plan keeps the order, once its parallelism is final. */
+  public static void inspectSqlPlan(JobInput input, StreamExecutionEnvironment environment) {
+    streamOperators(input)
+        .forEach(
+            node -> ((ForSql) requireNonNull(getOperator(node))).inspectPlan(node, environment));
+  }
+
+  private static Stream<Transformation<?>> streamOperators(JobInput input) {
+    return input.streamNodes().filter(node -> getOperator(node) instanceof ChangeOperator);
+  }
+
+  private static @Nullable Object getOperator(Transformation<?> node) {
+    return node instanceof OneInputTransformation<?, ?> transformation
+            && transformation.getOperatorFactory() instanceof SimpleOperatorFactory<?> factory
+        ? factory.getOperator()
+        : null;
   }
 
   private static void copyInputParallelism(Transformation<?> operator) {
@@ -149,19 +147,21 @@ public abstract class ChangeOperator<T> extends AbstractStreamOperator<Row>
         input.isParallelismConfigured() || (followsKeyBy && input.getParallelism() > 0));
   }
 
-  /** Flink calls this as it adds the operator to the stream graph, with the final configuration. */
-  @Override
-  public void setOutputType(TypeInformation<Row> type, ExecutionConfig configuration) {
-    jobParallelism = configuration.getParallelism();
-  }
-
   @Override
   public void open() {
-    router = new ChangeRouter(definition, batch -> output.collect(new StreamRecord<>(batch)));
-    if (isOnlyOperator && getRuntimeContext().getTaskInfo().getNumberOfParallelSubtasks() == 1) {
+    boolean isOrdered =
+        assumesOrder || hasOrderedInput(getContainingTask().getEnvironment().getAllInputGates());
+    router =
+        new ChangeRouter(definition, isOrdered, batch -> output.collect(new StreamRecord<>(batch)));
+    if (isOrdered
+        && isOnlyOperator
+        && getRuntimeContext().getTaskInfo().getNumberOfParallelSubtasks() == 1) {
       router.markSingleOrigin();
     }
   }
+
+  /** Returns whether this subtask is known to get the changes of each key in their order. */
+  abstract boolean hasOrderedInput(IndexedInputGate[] inputGates);
 
   @Override
   public void prepareSnapshotPreBarrier(long checkpointId) {
@@ -177,17 +177,18 @@ public abstract class ChangeOperator<T> extends AbstractStreamOperator<Row>
   public static final class ForDataStream extends ChangeOperator<Row> {
     private static final long serialVersionUID = 1;
 
-    /** Whether the input is an {@link OriginPartitioner}. */
-    private final boolean checksOrigins;
-
-    private transient @Nullable KeyOrigins keyOrigins;
     private transient RowConverter converter;
     private transient TypeSerializer<Row> serializer;
 
     @SuppressWarnings("NullAway.Init")
-    public ForDataStream(TableDefinition definition, boolean checksOrigins) {
-      super(definition);
-      this.checksOrigins = checksOrigins;
+    public ForDataStream(SinkSettings settings) {
+      super(settings);
+    }
+
+    /** Key selectors and functions are opaque, so any exchange may have reordered the changes. */
+    @Override
+    boolean hasOrderedInput(IndexedInputGate[] inputGates) {
+      return inputGates.length == 0;
     }
 
     @Override
@@ -195,18 +196,6 @@ public abstract class ChangeOperator<T> extends AbstractStreamOperator<Row>
       super.open();
       converter = new RowConverter(definition);
       serializer = getOperatorConfig().getTypeSerializerIn(0, getUserCodeClassloader());
-      resetOrigins();
-    }
-
-    @Override
-    public void prepareSnapshotPreBarrier(long checkpointId) {
-      super.prepareSnapshotPreBarrier(checkpointId);
-      resetOrigins();
-    }
-
-    private void resetOrigins() {
-      keyOrigins =
-          checksOrigins ? new KeyOrigins(definition, KeyOrigins.Check.DIFFERENT_ORIGINS) : null;
     }
 
     @Override
@@ -226,32 +215,31 @@ public abstract class ChangeOperator<T> extends AbstractStreamOperator<Row>
               batch.getColumn(index).appendObject(values[index]);
             }
             batch.finishRows(1);
-            if (keyOrigins != null && OriginPartitioner.isOriginId(record.getTimestamp())) {
-              keyOrigins.addChange(batch, batch.getRowCount() - 1, record.getTimestamp());
-            }
           });
     }
   }
 
   /** Takes the rows of Flink SQL. */
-  public static final class ForSql extends ChangeOperator<RowData> {
+  public static final class ForSql extends ChangeOperator<RowData>
+      implements OutputTypeConfigurable<Row> {
     private static final long serialVersionUID = 1;
 
     private final RowType rowType;
     private final List<DataStructureConverter> fieldConverters;
     private final byte[] namedColumns;
-    private boolean checksChannels;
-    private int maxSubtaskCount;
-    private transient @Nullable KeyOrigins keyOrigins;
+    private transient int jobParallelism = ExecutionConfig.PARALLELISM_DEFAULT;
+    private boolean isChained;
+    private boolean isOrderedAsPlanned;
+    private boolean isOrderedIfRescaled;
     private transient RowDataConverter converter;
 
     @SuppressWarnings("NullAway.Init")
     public ForSql(
-        TableDefinition definition,
+        SinkSettings settings,
         RowType rowType,
         List<DataStructureConverter> fieldConverters,
         BitSet namedColumns) {
-      super(definition);
+      super(settings);
       this.rowType = rowType;
       this.fieldConverters = fieldConverters;
       this.namedColumns = namedColumns.toByteArray();
@@ -268,40 +256,48 @@ public abstract class ChangeOperator<T> extends AbstractStreamOperator<Row>
               fields.subList(0, definition.getSchema().getFields().size()),
               rowType,
               fieldConverters);
-      if (checksChannels
-          && (hasInputWithSeveralChannels()
-              || getRuntimeContext().getTaskInfo().getNumberOfParallelSubtasks()
-                  > maxSubtaskCount)) {
-        keyOrigins = new KeyOrigins(definition, KeyOrigins.Check.ALL_CHANGES);
-      }
     }
 
-    /** An input gate has a channel for each sending subtask of the running job. */
-    private boolean hasInputWithSeveralChannels() {
-      return Arrays.stream(getContainingTask().getEnvironment().getAllInputGates())
-          .anyMatch(gate -> gate.getNumberOfInputChannels() > 1);
-    }
-
+    /** Flink calls this as it adds the operator to the stream graph, with the final settings. */
     @Override
-    public void prepareSnapshotPreBarrier(long checkpointId) {
-      super.prepareSnapshotPreBarrier(checkpointId);
-      if (keyOrigins != null) {
-        keyOrigins = new KeyOrigins(definition, KeyOrigins.Check.ALL_CHANGES);
-      }
+    public void setOutputType(TypeInformation<Row> type, ExecutionConfig configuration) {
+      jobParallelism = configuration.getParallelism();
+    }
+
+    private void inspectPlan(Transformation<?> node, StreamExecutionEnvironment environment) {
+      isChained = environment.isChainingEnabled();
+      boolean chainsOperators =
+          isChained
+              && environment
+                  .getConfiguration()
+                  .get(
+                      PipelineOptions
+                          .OPERATOR_CHAINING_CHAIN_OPERATORS_WITH_DIFFERENT_MAX_PARALLELISM);
+      isOrderedAsPlanned =
+          !new SqlPlanOrder(jobParallelism, chainsOperators, /* isRescaled= */ false)
+              .mergesSeparatedChanges(node);
+      isOrderedIfRescaled =
+          !new SqlPlanOrder(jobParallelism, chainsOperators, /* isRescaled= */ true)
+              .mergesSeparatedChanges(node);
+    }
+
+    /**
+     * An input gate has a channel for each sending subtask of the running job. An unchained
+     * operator has a forward input, so only its own parallelism shows a rescaling.
+     */
+    @Override
+    boolean hasOrderedInput(IndexedInputGate[] inputGates) {
+      boolean hasOneSender =
+          Arrays.stream(inputGates).allMatch(gate -> gate.getNumberOfInputChannels() == 1)
+              && (isChained
+                  || getRuntimeContext().getTaskInfo().getNumberOfParallelSubtasks() == 1);
+      return isOrderedAsPlanned && (isOrderedIfRescaled || hasOneSender);
     }
 
     @Override
     public void processElement(StreamRecord<RowData> record) {
       RowData row = record.getValue();
-      router.addChange(
-          row.getRowKind(),
-          namedColumns,
-          batch -> {
-            converter.appendRow(batch, row);
-            if (keyOrigins != null) {
-              keyOrigins.addChange(batch, batch.getRowCount() - 1, /* originId= */ 0);
-            }
-          });
+      router.addChange(row.getRowKind(), namedColumns, batch -> converter.appendRow(batch, row));
     }
   }
 }

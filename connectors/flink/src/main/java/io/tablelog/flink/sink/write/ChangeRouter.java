@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.apache.flink.types.Row;
 import org.apache.flink.types.RowKind;
@@ -24,9 +23,6 @@ import org.apache.flink.types.RowKind;
  * plus the number of columns.
  */
 public final class ChangeRouter {
-  /** The origin id of a subtask that sends all changes of its sink, which are thus ordered. */
-  static final long SINGLE_ORIGIN_ID = 0;
-
   private static final int MAX_BATCH_BYTE_COUNT = 1 << 20;
 
   /** A constant, because only the exchange knows the number of writers. It limits that number. */
@@ -39,11 +35,17 @@ public final class ChangeRouter {
   private final Consumer<Row> output;
   private final BatchCodec codec = new BatchCodec();
 
-  /** Precedes each encoded batch. Only changes with one origin arrive in their order. */
-  private long originId = ThreadLocalRandom.current().nextLong();
+  /** Precedes each encoded batch, and identifies this subtask. */
+  private long originId;
 
-  /** {@code output} receives records of {@code WriterSelector.RECORD_TYPE}. */
-  public ChangeRouter(TableDefinition definition, Consumer<Row> output) {
+  /**
+   * Creates the router of one subtask.
+   *
+   * @param isOrdered whether this subtask gets the changes of each key in their order
+   * @param output receives a writer's key group and a serialized batch
+   */
+  public ChangeRouter(TableDefinition definition, boolean isOrdered, Consumer<Row> output) {
+    this.originId = KeyOrigins.createOriginId(isOrdered);
     this.changes = createBatch(definition);
     this.selection = createBatch(definition);
     this.columnCount = definition.getSchema().getFields().size();
@@ -51,9 +53,9 @@ public final class ChangeRouter {
     this.output = output;
   }
 
-  /** Declares, before the first change, that no other subtask sends changes to the writers. */
+  /** Declares, before the first change, that this subtask sends all changes, in their order. */
   public void markSingleOrigin() {
-    originId = SINGLE_ORIGIN_ID;
+    originId = KeyOrigins.SINGLE_ORIGIN_ID;
   }
 
   /** Returns an empty batch of changes. All columns are nullable, because a delete omits values. */

@@ -44,13 +44,9 @@ public final class ChangeWriter implements BatchWriter {
    *
    * @param defersDeletes whether a {@code DELETE} is an update if its key returns. Flink SQL
    *     encodes some updates so, and they must keep the columns that the statement does not name.
+   * @param checksOrder whether to fail at changes of a key that have no known order
    */
-  public record Mode(
-      boolean defersDeletes, KeyOrigins.Check orderCheck, boolean allowsIgnoredChanges) {
-    public Mode(boolean defersDeletes, KeyOrigins.Check orderCheck) {
-      this(defersDeletes, orderCheck, false);
-    }
-  }
+  public record Mode(boolean defersDeletes, boolean checksOrder, boolean allowsIgnoredChanges) {}
 
   /**
    * A change that deletes its key unless an update follows.
@@ -95,10 +91,7 @@ public final class ChangeWriter implements BatchWriter {
     this.columns = definition.getSchema().getFields();
     this.keyIndexes = ChangeRouter.listKeyIndexes(definition);
     this.defersDeletes = mode.defersDeletes();
-    this.keyOrigins =
-        mode.orderCheck() == KeyOrigins.Check.NONE
-            ? null
-            : new KeyOrigins(definition, mode.orderCheck());
+    this.keyOrigins = mode.checksOrder() ? new KeyOrigins(definition) : null;
     this.sequenceIndex =
         definition
             .findPrimaryKey()
@@ -131,7 +124,7 @@ public final class ChangeWriter implements BatchWriter {
     rowListener.accept(input);
     int columnCount = columns.size();
     for (int index = 0; index < input.getRowCount(); index++) {
-      if (keyOrigins != null && originId != ChangeRouter.SINGLE_ORIGIN_ID) {
+      if (keyOrigins != null) {
         keyOrigins.addChange(input, index, originId);
       }
       @Nullable Object[] change = input.getRow(index);

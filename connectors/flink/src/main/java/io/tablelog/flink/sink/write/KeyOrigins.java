@@ -7,26 +7,21 @@ import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.sequencer.index.KeySet;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /**
- * Detects a key whose changes within one checkpoint have no order, because an exchange has sent
- * them through different subtasks. Aligned barriers order those of different checkpoints.
+ * Detects a key whose changes within one checkpoint have no known order. They have one only if they
+ * all come from one origin, which is a subtask before the writers, and its input is ordered.
+ * Aligned barriers order the changes of different checkpoints.
  */
-public final class KeyOrigins {
-  /** Which changes of a key have no order. */
-  public enum Check {
-    NONE,
-    /** Those that reach the sink through different subtasks. */
-    DIFFERENT_ORIGINS,
-    /** All, because the job has merged or sorted them before the sink. */
-    ALL_CHANGES
-  }
+final class KeyOrigins {
+  /** The id of a sink's only origin, if that is ordered. Its keys need no check. */
+  static final long SINGLE_ORIGIN_ID = 0;
 
-  public static final String REBALANCE_REMEDY =
-      "Run the job in streaming mode, with a keyBy of the table's key instead of each other keyBy, rebalance or change of parallelism before the sink, or give the table a sequence column. In SQL, give the job the scan.parallelism of its source, and make a total the first branch of its UNION ALL or statement set. If the job is rescaled, write each branch with its own INSERT, and table.optimizer.reuse-sink-enabled=false";
+  private static final String REMEDY =
+      " Give the table a sequence column, or send all changes of a key through one subtask of each operator: use a keyBy of the table's key instead of each other keyBy, rebalance or change of parallelism. In SQL, give the job the scan.parallelism of its source, and make a total the first branch of its UNION ALL or statement set. If the job is rescaled, write each branch with its own INSERT, and table.optimizer.reuse-sink-enabled=false.";
 
-  private final Check check;
   private final KeySet keys;
   private final RowBatch key;
   private final int[] keyIndexes;
@@ -38,8 +33,7 @@ public final class KeyOrigins {
   private long[] firstOriginIds = new long[16];
   private long[] firstHashes = new long[16];
 
-  public KeyOrigins(TableDefinition definition, Check check) {
-    this.check = check;
+  KeyOrigins(TableDefinition definition) {
     keys = new KeySet(definition.getKeyFields());
     key = new RowBatch(definition.getKeyFields());
     keyIndexes = ChangeRouter.listKeyIndexes(definition);
@@ -47,8 +41,17 @@ public final class KeyOrigins {
         IntStream.range(0, ChangeRouter.createBatch(definition).getFields().size()).toArray();
   }
 
+  /** Returns a random id, which is negative for an origin whose input has no known order. */
+  static long createOriginId(boolean isOrdered) {
+    long id = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    return isOrdered ? id : ~id;
+  }
+
   /** Adds a row of a {@link ChangeRouter}'s batch, or fails the job. */
-  public void addChange(RowBatch changes, int rowIndex, long originId) {
+  void addChange(RowBatch changes, int rowIndex, long originId) {
+    if (originId == SINGLE_ORIGIN_ID) {
+      return;
+    }
     key.clearRows();
     for (int column = 0; column < keyIndexes.length; column++) {
       key.getColumn(column).appendValue(changes.getColumn(keyIndexes[column]), rowIndex);
@@ -71,17 +74,17 @@ public final class KeyOrigins {
     if (hash != firstHashes[number]) {
       hasDifferentChanges.set(number);
     }
-    if (check == Check.ALL_CHANGES && hasDifferentChanges.get(number)) {
+    if (hasDifferentChanges.get(number) && hasSeveralOrigins.get(number)) {
       throw JobFailures.createPermanentFailure(
-          "The Tablelog sink got different changes of one key after the job had rebalanced and merged them, or sorted them in batch mode, so an older one could win. "
-              + REBALANCE_REMEDY
-              + ". If a keyed function computes the changes in their order, set assume-ordered-changes (setAssumeOrderedChanges)");
+          "Different changes of one key reached the Tablelog sink through several subtasks, so an older one could win."
+              + REMEDY
+              + " If any of them may win, set allow-unordered-changes (setAllowUnorderedChanges)");
     }
-    if (hasSeveralOrigins.get(number) && hasDifferentChanges.get(number)) {
+    if (hasDifferentChanges.get(number) && originId < 0) {
       throw JobFailures.createPermanentFailure(
-          "Different changes of one key reached the Tablelog sink through several subtasks, so an older one could win. "
-              + REBALANCE_REMEDY
-              + ". If a DataStream job without a rebalance may apply them in any order, set setAssumeOrderedChanges");
+          "The Tablelog sink got different changes of one key after an exchange that may have reordered them, so an older one could win."
+              + REMEDY
+              + " If the job keeps their order, or computes them in a keyed operator, declare that with assume-ordered-changes (setAssumeOrderedChanges)");
     }
   }
 }
