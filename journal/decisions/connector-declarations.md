@@ -23,3 +23,26 @@ The cost is a stopped task, for instance at the first `ADD COLUMN` of a source.
 | A list of the columns that may be absent | With `add-columns`, one task adds a column while another still has older events, so each new column would stop a task. |
 | Store in the position which columns have appeared | It misses a column that never appears, and refuses the replay of an old topic into a new table. |
 | Refuse only if the stored row has a value | New rows would still get null. |
+
+## Flink
+
+The sink classified the operators of a job's graph to decide which run-time check it needed. Key selectors and functions are opaque, so a second `keyBy` hid a reordering, and valid jobs were refused.
+
+Now one check runs in the writers. Two different changes of a key in a checkpoint need one origin, and that origin must be *ordered*:
+
+| Origin | Ordered if | Basis |
+|---|---|---|
+| DataStream | its task has no input gate, so it is chained to the source | observed at run time, so it survives rescaling |
+| SQL | the plan does not separate and merge rows after the planner's last keyed operator | the planner's contract, and the channels of the running task |
+| Declared | always | the user |
+
+| Option | Result |
+|---|---|
+| Refuse every repeated key of an undeclared DataStream job | It also refuses a source that is chained to the sink, whose order is certain. |
+| A declaration turns all checks off | Nearly every keyed changelog now needs one, and would lose the detection of a wrong `keyBy`. Turning the check off is a second option, `allow-unordered-changes`. |
+| Check keys even with one ordered origin | `TaskManagerResourcesTest` failed with its heap of 1 GiB, so the exemption stayed. |
+| Delete the analysis of a rescaled SQL plan too | Reactive mode would silently reorder a total in a `UNION ALL` again. It stayed, without the comparison of writer counts. |
+| Replace the planner's rebalances with an exchange that keeps the order | Flink's transformations do not allow a change of their inputs. Not built. |
+
+The costs are a declaration for keyed DataStream changelogs, and a checkpoint's keys in the writers' heaps for parallel jobs that had no check.
+The refusal of a rebalanced Tablelog changelog moved from the submission to its first repeated key.

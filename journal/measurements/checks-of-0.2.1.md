@@ -16,7 +16,7 @@ Its faults killed, paused and disconnected processes, and delayed or failed stor
 | Statements, without servers | 9,696 | 28 | 80, 25 | 0 |
 | Erasure, with damaged checkpoints | 12,481 | 29 | 170, 14 | 0 |
 
-No row was lost, doubled or wrong. The first two reports are the checker's: a revert's rerun said `undone` after that revert had itself been reverted, as the guide specifies. The other two are [one open bug](../bugs/open/denied-read-throws-storage-exception.md).
+No row was lost, doubled or wrong. The first two reports are the checker's: a revert's rerun said `undone` after that revert had itself been reverted, as the guide specifies. The other two are [one open bug](../bugs/0.3.0/denied-read-throws-storage-exception.md).
 
 An earlier run of renames without servers, at cb78466b, reported one unexpected exit of a process. Its record was deleted unexamined, and a run with the same seed on later code did not repeat it.
 
