@@ -8,6 +8,7 @@ Each file gives a problem, the options with their figures, and the choice. A fil
 | [A file's identity](file-identity.md) | |
 | [A retention that outlasts defaults and drops](stored-retention.md) | |
 | [A running writer lost its lease](live-lease.md) | |
+| [History across a replacement](history-across-replacements.md) | |
 | [One queue of locks and one commit driver](lock-queue.md) | |
 | [Rules for markers and sequence columns](sequence-rules.md) | |
 | [A timed-out change batch overwrote a later one](late-change-batch.md) | |

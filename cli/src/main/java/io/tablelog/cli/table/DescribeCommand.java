@@ -55,7 +55,7 @@ public final class DescribeCommand extends TableCommand {
             snapshot.getFormatVersion(),
             snapshot.getVersion(),
             snapshot.getTimestamp(),
-            snapshot.getOldestRetainedVersion(),
+            snapshot.getOldestReadableVersion(),
             snapshot.getFileCount(),
             snapshot.getRowCount(),
             snapshot.getDeletedRowCount(),

@@ -40,6 +40,7 @@ public final class RestoreCommand extends TableCommand {
         batch.isPresent()
             ? table.restoreVersion(version, batch.get())
             : table.restoreVersion(version);
-    printCommit(commit, commit, "restored the rows of version " + version);
+    String restored = version < table.getAsync().getIncarnation() ? "definition and rows" : "rows";
+    printCommit(commit, commit, "restored the %s of version %d".formatted(restored, version));
   }
 }
