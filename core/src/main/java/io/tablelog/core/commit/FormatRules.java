@@ -7,6 +7,7 @@ import io.tablelog.core.format.LogRecord.KindCase;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.format.TableFormat;
 import io.tablelog.core.format.TableHeaderOrBuilder;
+import io.tablelog.core.index.FileSets;
 import io.tablelog.core.log.FormatFeature;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.Capabilities;
@@ -89,6 +90,12 @@ public final class FormatRules {
     if ((needsVersion2(request) || commit.needsVersion2()) && !startsWithUpgrade(request, header)) {
       TableFormats.requireVersion2(format, request.getTable(), "This commit");
     }
+    DataChange change = commit.record().getEntry().getData();
+    Refusals.requireCondition(
+        FormatFeature.ADDED_POSITIONS.isEnabledIn(format)
+            || (FileSets.hasOneRun(change.getAdded()) && FileSets.hasOneRun(change.getRemoved())),
+        "The staged parts of a file set are out of order, which needs the feature %s",
+        FormatFeature.ADDED_POSITIONS.getStoredName());
   }
 
   /** Returns the {@code upgrade_format} record that must precede an accepted request, or null. */

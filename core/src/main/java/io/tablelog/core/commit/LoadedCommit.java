@@ -62,15 +62,18 @@ record LoadedCommit(
               /* needsVersion2= */ false,
               null));
     }
-    Function<FileSet, CompletableFuture<LoadedSet>> loadSet =
-        set ->
-            previous == null ? FileSets.loadVerified(set, parts) : FileSets.loadAmended(set, parts);
+    Function<Function<DataChange, FileSet>, CompletableFuture<LoadedSet>> loadSet =
+        getSet ->
+            previous == null
+                ? FileSets.loadVerified(getSet.apply(change), parts)
+                : FileSets.loadAmended(
+                    getSet.apply(previous.change()), getSet.apply(change), parts);
     Executor executor =
         isStaged(request)
             ? parts.getScheduler().getUrgentExecutor()
             : MoreExecutors.directExecutor();
-    CompletableFuture<LoadedSet> addedSet = loadSet.apply(change.getAdded());
-    CompletableFuture<LoadedSet> removedSet = loadSet.apply(change.getRemoved());
+    CompletableFuture<LoadedSet> addedSet = loadSet.apply(DataChange::getAdded);
+    CompletableFuture<LoadedSet> removedSet = loadSet.apply(DataChange::getRemoved);
     CompletableFuture<VerifiedLists> lists =
         addedSet.thenCompose(
             added ->

@@ -22,8 +22,8 @@ final class RecentAttempts {
     boolean isAmendedBy(DataChange next) {
       return change.getKind() == next.getKind()
           && change.getImportLocation().equals(next.getImportLocation())
-          && FileSets.haveSameParts(change.getAdded(), next.getAdded())
-          && FileSets.haveSameParts(change.getRemoved(), next.getRemoved());
+          && FileSets.extendsParts(next.getAdded(), change.getAdded())
+          && FileSets.extendsParts(next.getRemoved(), change.getRemoved());
     }
   }
 

@@ -42,8 +42,9 @@ record VerifiedLists(
     List<DataFile> amendedFiles = new ArrayList<>(previous.missingFiles());
     for (LoadedSet set : List.of(base.added, base.removed, added, removed)) {
       amendedFiles.addAll(set.inlineFiles());
-      amendedFiles.addAll(set.skippedFiles());
     }
+    amendedFiles.addAll(added.changedFiles());
+    amendedFiles.addAll(removed.changedFiles());
     long[] pathHashes =
         amendedFiles.stream().mapToLong(DataFile::computePathHash).sorted().toArray();
     ChangedFiles before =

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -283,6 +284,13 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     return statistics;
   }
 
+  /** Passes the id of each field that has statistics to {@code visitor}. */
+  public void visitStatisticsFields(IntConsumer visitor) {
+    for (StatisticsCursor cursor = seekStatistics(); cursor.readNext(); ) {
+      visitor.accept(cursor.fieldId);
+    }
+  }
+
   /** Returns the statistics of one column, or null if the file has none for it. */
   public @Nullable ColumnStatistics findStatistics(int fieldId) {
     StatisticsCursor cursor = seekStatistics();
@@ -429,8 +437,13 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   }
 
   private boolean hasOnlyStatisticsOf(DataFile other) {
-    return getStatistics().stream()
-        .allMatch(column -> column.equals(other.findStatistics(column.fieldId())));
+    StatisticsCursor others = other.seekStatistics();
+    for (StatisticsCursor cursor = seekStatistics(); cursor.readNext(); ) {
+      if (!others.seekField(cursor.fieldId) || !cursor.hasValuesOf(others)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns the hash of the encoding with no attributes and all original statistics. */

@@ -112,6 +112,17 @@ final class StatisticsCursor {
     writer.writeBytes(bytes, valuesOffset, reader.position);
   }
 
+  /** Compares what {@link #readValues} has read, whose encoding is canonical. */
+  boolean hasValuesOf(StatisticsCursor other) {
+    return Arrays.equals(
+        bytes,
+        valuesOffset,
+        reader.position,
+        other.bytes,
+        other.valuesOffset,
+        other.reader.position);
+  }
+
   ColumnStatistics toStatistics() {
     return new ColumnStatistics(
         fieldId,

@@ -1,7 +1,6 @@
 package io.tablelog.core.index;
 
 import com.google.common.collect.ImmutableSortedSet;
-import io.tablelog.core.file.ColumnStatistics;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.StatisticsSelection;
@@ -132,10 +131,16 @@ final class FileLookup {
     Set<Integer> fieldIds = new HashSet<>();
     List<DataFile> unproven = new ArrayList<>();
     for (DataFile file : files) {
-      List<ColumnStatistics> columns = file.omitsStatistics() ? file.getStatistics() : List.of();
-      if (!columns.isEmpty()) {
-        unproven.add(file);
-        columns.forEach(column -> fieldIds.add(column.fieldId()));
+      if (file.omitsStatistics()) {
+        int[] columnCount = {0};
+        file.visitStatisticsFields(
+            fieldId -> {
+              fieldIds.add(fieldId);
+              columnCount[0]++;
+            });
+        if (columnCount[0] > 0) {
+          unproven.add(file);
+        }
       }
     }
     if (unproven.isEmpty()) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
@@ -16,11 +17,13 @@ import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Writes and reads the files that one entry adds or removes. A small set is inline. A large one is
@@ -77,7 +80,7 @@ public final class FileSets {
 
   /**
    * Returns all files of an untrusted set. Fails with {@link IllegalArgumentException} unless the
-   * encodings, totals, order and summaries are true and the paths are distinct.
+   * encodings, totals and summaries are true, each part is sorted, and the paths are distinct.
    */
   public static CompletableFuture<LoadedSet> loadVerified(FileSet set, PartStore store) {
     if (set.getPartsCount() == 0) {
@@ -91,19 +94,45 @@ public final class FileSets {
   }
 
   /**
-   * Like {@link #loadVerified}, for a set whose parts have been verified under other edits. The
-   * caller must still call {@link #checkDifference}.
+   * Like {@link #loadVerified}, for a set that {@link #extendsParts} of the verified {@code base}.
+   * The caller must still call {@link #checkDifference}.
    */
-  public static CompletableFuture<LoadedSet> loadAmended(FileSet set, PartStore store) {
+  public static CompletableFuture<LoadedSet> loadAmended(
+      FileSet base, FileSet set, PartStore store) {
     return Futures.mapConcurrently(
-            set.getPartsList(), CONCURRENCY, part -> loadStoredPart(part, store))
-        .thenApply(parts -> applyEdits(set, parts));
+            IntStream.range(0, set.getPartsCount()).boxed().toList(),
+            CONCURRENCY,
+            index ->
+                index < base.getPartsCount()
+                    ? loadStoredPart(set.getParts(index), store)
+                    : loadVerifiedPart(set.getParts(index), store).thenApply(VerifiedPart::files))
+        .thenCompose(
+            parts ->
+                TaskDispatcher.computeUrgently(
+                    store, true, () -> applyEdits(set, parts, base.getPartsList())));
   }
 
-  /** Returns whether two sets have the same staged parts, whatever their edits. */
-  public static boolean haveSameParts(FileSet left, FileSet right) {
-    return Lists.transform(left.getPartsList(), PartEdits::clearEdit)
-        .equals(Lists.transform(right.getPartsList(), PartEdits::clearEdit));
+  /** Returns whether {@code set} starts with the parts of {@code base}, whatever their edits. */
+  public static boolean extendsParts(FileSet set, FileSet base) {
+    return set.getPartsCount() >= base.getPartsCount()
+        && Lists.transform(base.getPartsList(), PartEdits::clearEdit)
+            .equals(
+                Lists.transform(
+                    set.getPartsList().subList(0, base.getPartsCount()), PartEdits::clearEdit));
+  }
+
+  /** Returns whether the files of a verified {@code set} ascend across its parts. */
+  public static boolean hasOneRun(FileSet set) {
+    for (int index = 1; index < set.getPartsCount(); index++) {
+      if (ByteString.unsignedLexicographicalComparator()
+              .compare(
+                  set.getParts(index - 1).getFiles().getLastKey(),
+                  set.getParts(index).getFiles().getFirstKey())
+          >= 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**
@@ -189,34 +218,40 @@ public final class FileSets {
 
   /** Checks only what depends on several parts, because this step has one thread. */
   private static LoadedSet checkSet(FileSet set, List<VerifiedPart> parts) {
-    for (int index = 1; index < parts.size(); index++) {
-      SortedFiles previous = parts.get(index - 1).files().added();
-      checkOrder(
-          List.of(
-              previous.getFile(previous.getFileCount() - 1),
-              parts.get(index).files().added().getFile(0)));
-    }
-    LoadedSet loaded = applyEdits(set, Lists.transform(parts, VerifiedPart::files));
+    LoadedSet loaded =
+        applyEdits(
+            set,
+            Lists.transform(parts, VerifiedPart::files),
+            Lists.transform(set.getPartsList(), PartEdits::clearEdit));
     FileSet.Builder totals = FileSetTotals.sumFiles(List.of(loaded.inlineFiles())).toBuilder();
     parts.forEach(part -> FileSetTotals.addTotals(totals, part.totals(), 1));
-    if (!loaded.skippedFiles().isEmpty()) {
-      FileSetTotals.addFiles(totals, List.of(FileList.of(loaded.skippedFiles())), -1);
+    if (!loaded.changedFiles().isEmpty()) {
+      FileSetTotals.addFiles(totals, List.of(FileList.of(loaded.changedFiles())), -1);
     }
     FileSetTotals.checkTotals(set, totals);
     checkDistinctPaths(loaded.listFiles());
     return loaded;
   }
 
-  private static LoadedSet applyEdits(FileSet set, List<FilePart> parts) {
+  /** The result's changed files are those in which {@code set} differs from {@code baseParts}. */
+  private static LoadedSet applyEdits(
+      FileSet set, List<FilePart> parts, List<PartReference> baseParts) {
     List<List<FileList>> editedParts = new ArrayList<>();
-    List<DataFile> skippedFiles = new ArrayList<>();
+    List<DataFile> changedFiles = new ArrayList<>();
     for (int index = 0; index < parts.size(); index++) {
-      FilePart part = parts.get(index);
+      SortedFiles stored = parts.get(index).added();
       PartEdit edit = set.getParts(index).getEdit();
-      editedParts.add(PartEdits.applyEdit(part, edit).added().getBlocks());
-      skippedFiles.addAll(Lists.transform(edit.getSkippedIndexesList(), part.added()::getFile));
+      editedParts.add(PartEdits.applyEdit(parts.get(index), edit).added().getBlocks());
+      BitSet changedIndexes = new BitSet();
+      if (index < baseParts.size()) {
+        baseParts.get(index).getEdit().getSkippedIndexesList().forEach(changedIndexes::set);
+      } else {
+        changedIndexes.set(0, stored.getFileCount());
+      }
+      edit.getSkippedIndexesList().forEach(changedIndexes::flip);
+      changedIndexes.stream().forEach(fileIndex -> changedFiles.add(stored.getFile(fileIndex)));
     }
-    return new LoadedSet(FileList.fromBytes(set.getInlineFiles()), editedParts, skippedFiles);
+    return new LoadedSet(FileList.fromBytes(set.getInlineFiles()), editedParts, changedFiles);
   }
 
   private static void checkDistinctPaths(List<FileList> lists) {

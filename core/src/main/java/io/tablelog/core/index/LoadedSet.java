@@ -9,10 +9,10 @@ import java.util.List;
  * All files of a file set.
  *
  * @param parts the files of each staged part, in the order of the set's references
- * @param skippedFiles the staged files that are not in the set
+ * @param changedFiles the staged files that only one of this set and its earlier form has
  */
 public record LoadedSet(
-    FileList inlineFiles, List<List<FileList>> parts, List<DataFile> skippedFiles) {
+    FileList inlineFiles, List<List<FileList>> parts, List<DataFile> changedFiles) {
   public static final LoadedSet EMPTY = new LoadedSet(FileList.EMPTY, List.of(), List.of());
 
   /** Returns the files of each staged part, and last the inline files, even if there are none. */

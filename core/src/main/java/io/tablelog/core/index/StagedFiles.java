@@ -1,17 +1,25 @@
 package io.tablelog.core.index;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.FileSet;
+import io.tablelog.core.format.PartEdit;
 import io.tablelog.core.part.PartStore;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** A file set that its writer can change without writing the staged parts again. Immutable. */
@@ -21,12 +29,15 @@ public final class StagedFiles {
 
   private final FileSet set;
 
-  /** The files of each staged part, or nothing if the set is inline. */
-  private final List<FilePart> parts;
+  /**
+   * The files of each staged part, in runs that ascend by themselves. The set refers to the parts
+   * in this order.
+   */
+  private final List<List<FilePart>> runs;
 
-  private StagedFiles(FileSet set, List<FilePart> parts) {
+  private StagedFiles(FileSet set, List<List<FilePart>> runs) {
     this.set = set;
-    this.parts = parts;
+    this.runs = runs;
   }
 
   /** Returns the encoded size above which files are staged. */
@@ -77,13 +88,15 @@ public final class StagedFiles {
     FilePart part = new FilePart(new SortedFiles(blocks), SortedFiles.EMPTY);
     FileSet.Builder totals = FileSetTotals.sumFiles(blocks).toBuilder();
     return PartCodec.writePart(part, totals.getDigest(), 0, writer)
-        .thenApply(reference -> new StagedFiles(totals.addParts(reference).build(), List.of(part)));
+        .thenApply(
+            reference ->
+                new StagedFiles(totals.addParts(reference).build(), List.of(List.of(part))));
   }
 
   private static StagedFiles concatParts(List<StagedFiles> staged) {
     return new StagedFiles(
         FileSets.concatSets(staged.stream().map(StagedFiles::getSet).toList()),
-        staged.stream().flatMap(part -> part.parts.stream()).toList());
+        List.of(staged.stream().map(part -> part.runs.get(0).get(0)).toList()));
   }
 
   /** Ends each group with the file that takes it to {@code groupByteCount}. */
@@ -102,6 +115,10 @@ public final class StagedFiles {
     return set;
   }
 
+  public int getRunCount() {
+    return runs.size();
+  }
+
   /** Returns the set without the {@code withdrawn} files, and with {@code added} inline. */
   public FileSet amendSet(NavigableSet<DataFile> withdrawn, List<DataFile> added) {
     if (withdrawn.isEmpty() && added.isEmpty()) {
@@ -110,8 +127,8 @@ public final class StagedFiles {
     FileSet.Builder amended = set.toBuilder();
     FileSetTotals.addFiles(amended, List.of(FileList.of(withdrawn)), -1);
     FileSetTotals.addFiles(amended, List.of(FileList.of(added)), 1);
-    if (!parts.isEmpty()) {
-      withdrawn.forEach(file -> skipFile(amended, file));
+    if (!runs.isEmpty()) {
+      skipFiles(amended, withdrawn);
     }
     List<DataFile> inline =
         new ArrayList<>(FileList.wrapTrusted(set.getInlineFiles().toByteArray()));
@@ -120,14 +137,52 @@ public final class StagedFiles {
     return amended.setInlineFiles(FileList.of(inline).toBytes()).build();
   }
 
-  private void skipFile(FileSet.Builder amended, DataFile file) {
-    int partIndex =
-        IndexSearch.findFirst(
-                0, parts.size(), index -> parts.get(index).added().getFile(0).compareTo(file) > 0)
-            - 1;
-    amended
-        .getPartsBuilder(partIndex)
-        .getEditBuilder()
-        .addSkippedIndexes(parts.get(partIndex).added().findIndex(file.getSortKey()));
+  /**
+   * Like {@link #amendSet}, but stages {@code added} as a further run, which needs the feature
+   * {@code added-positions}. This set must have a run.
+   */
+  public CompletableFuture<StagedFiles> appendRun(
+      NavigableSet<DataFile> withdrawn, List<DataFile> added, PartWriter writer) {
+    checkState(!runs.isEmpty(), "An inline set cannot get a run");
+    CompletableFuture<StagedFiles> run = stageFiles(added, /* maxInlineByteCount= */ 0, writer);
+    FileSet remainder = amendSet(withdrawn, List.of());
+    return run.thenApply(
+        staged ->
+            new StagedFiles(
+                FileSets.concatSets(List.of(remainder, staged.set)),
+                ImmutableList.copyOf(Iterables.concat(runs, staged.runs))));
+  }
+
+  private void skipFiles(FileSet.Builder amended, NavigableSet<DataFile> withdrawn) {
+    Map<Integer, BitSet> skippedByPart = new TreeMap<>();
+    withdrawn.forEach(file -> skipFile(file, skippedByPart));
+    skippedByPart.forEach(
+        (partIndex, skipped) -> {
+          PartEdit.Builder edit = amended.getPartsBuilder(partIndex).getEditBuilder();
+          edit.getSkippedIndexesList().forEach(skipped::set);
+          edit.clearSkippedIndexes();
+          skipped.stream().forEach(edit::addSkippedIndexes);
+        });
+  }
+
+  /** Searches the newest run first, because older ones have the file only as a skipped one. */
+  private void skipFile(DataFile file, Map<Integer, BitSet> skippedByPart) {
+    int firstPartIndex = set.getPartsCount();
+    for (List<FilePart> run : Lists.reverse(runs)) {
+      firstPartIndex -= run.size();
+      int partIndex =
+          IndexSearch.findFirst(
+                  1, run.size(), index -> run.get(index).added().getFile(0).compareTo(file) > 0)
+              - 1;
+      SortedFiles files = run.get(partIndex).added();
+      int fileIndex = files.findIndex(file.getSortKey());
+      if (fileIndex < files.getFileCount() && files.getFile(fileIndex).compareTo(file) == 0) {
+        skippedByPart
+            .computeIfAbsent(firstPartIndex + partIndex, unused -> new BitSet())
+            .set(fileIndex);
+        return;
+      }
+    }
+    throw new IllegalArgumentException("The withdrawn file %s is not staged".formatted(file));
   }
 }

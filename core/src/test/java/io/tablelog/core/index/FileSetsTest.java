@@ -67,9 +67,14 @@ class FileSetsTest {
     assertRefused(editSummary(summary -> summary.setFirstKey(summary.getLastKey())), "summary");
     assertRefused(editSummary(summary -> summary.setStatistics(other.getStatistics())), "summary");
     assertRefused(editSummary(summary -> summary.setAddedByteCount(1)), "summary");
-    assertRefused(
-        staged.toBuilder().setParts(0, staged.getParts(1)).setParts(1, staged.getParts(0)),
-        "out of order");
+    assertThat(FileSets.hasOneRun(staged)).isTrue();
+    assertThat(
+            FileSets.hasOneRun(
+                staged.toBuilder()
+                    .setParts(0, staged.getParts(1))
+                    .setParts(1, staged.getParts(0))
+                    .build()))
+        .isFalse();
     assertRefused(
         staged.toBuilder().setInlineFiles(FileList.of(files).toBytes()), "differ from its");
     assertRefused(

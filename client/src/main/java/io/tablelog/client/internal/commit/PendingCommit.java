@@ -292,6 +292,8 @@ public final class PendingCommit {
 
   public synchronized void allowAddedPositions() {
     allowsAddedPositions = true;
+    added.allowRuns();
+    removed.allowRuns();
   }
 
   public synchronized CompletableFuture<FileSet> stageRemovals() {

@@ -6,6 +6,7 @@ import com.google.common.collect.Streams;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.FileSet;
+import io.tablelog.core.format.PartReference;
 import io.tablelog.core.index.StagedFiles;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
@@ -22,13 +23,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The files that one commit adds, or removes. It remembers what it has staged, so that a later
- * attempt sends only the difference, inline. Not thread-safe.
+ * attempt sends only the difference: inline, or as a further run of staged parts. Not thread-safe.
  */
 final class PendingFiles {
+  /** Each run costs every reader of the entry a request. */
+  private static final int MAX_RUN_COUNT = 8;
+
+  /** From this many withdrawals, a list that has lost most of its files is staged again. */
+  private static final int MAX_TRACKED_WITHDRAWAL_COUNT = 1 << 14;
+
   private final FilesByPath files = new FilesByPath();
   private final Supplier<PartWriter> createWriter;
 
   private @Nullable CompletableFuture<StagedFiles> staged;
+  private int stagedFileCount;
+  private boolean allowsRuns;
 
   // The difference between the staged and the current files.
   private final NavigableSet<DataFile> withdrawn = new TreeSet<>();
@@ -64,7 +73,15 @@ final class PendingFiles {
         withdrawn.add(file);
       }
       files.removeFiles(List.of(removal));
+      if (withdrawn.size() > Math.max(MAX_TRACKED_WITHDRAWAL_COUNT, stagedFileCount / 2)) {
+        staged = null;
+        clearDifference();
+      }
     }
+  }
+
+  void allowRuns() {
+    allowsRuns = true;
   }
 
   boolean containsPath(DataFile file) {
@@ -91,18 +108,13 @@ final class PendingFiles {
       long maxInlineByteCount,
       long maxAmendedByteCount,
       Function<List<DataFile>, CompletableFuture<List<DataFile>>> describeFiles) {
-    if (staged == null
-        || staged.isCompletedExceptionally()
-        || estimateAmendedByteCount() > maxAmendedByteCount
-        || exceedsInlineLimit(staged, maxInlineByteCount, maxAmendedByteCount)) {
-      withdrawn.clear();
-      unstaged.clear();
-      descriptions.clear();
+    if (staged == null || staged.isCompletedExceptionally()) {
+      staged = stageAll(maxInlineByteCount, describeFiles);
+    } else if (!fitsInline(staged, maxInlineByteCount, maxAmendedByteCount)) {
       staged =
-          Futures.callOperation(() -> describeFiles.apply(listFiles()))
-              .thenCompose(
-                  described ->
-                      StagedFiles.stageFiles(described, maxInlineByteCount, createWriter.get()));
+          canAppendRun(staged, maxAmendedByteCount)
+              ? stageDifference(staged.join(), describeFiles)
+              : stageAll(maxInlineByteCount, describeFiles);
     }
     NavigableSet<DataFile> withdrawnNow = new TreeSet<>(withdrawn);
     List<DataFile> unstagedNow = List.copyOf(unstaged);
@@ -126,14 +138,58 @@ final class PendingFiles {
     return described.hasContentOf(file) ? described : file;
   }
 
+  private CompletableFuture<StagedFiles> stageAll(
+      long maxInlineByteCount,
+      Function<List<DataFile>, CompletableFuture<List<DataFile>>> describeFiles) {
+    List<DataFile> all = listFiles();
+    stagedFileCount = all.size();
+    clearDifference();
+    return Futures.callOperation(() -> describeFiles.apply(all))
+        .thenCompose(
+            described -> StagedFiles.stageFiles(described, maxInlineByteCount, createWriter.get()));
+  }
+
+  private CompletableFuture<StagedFiles> stageDifference(
+      StagedFiles base, Function<List<DataFile>, CompletableFuture<List<DataFile>>> describeFiles) {
+    NavigableSet<DataFile> withdrawnNow = new TreeSet<>(withdrawn);
+    List<DataFile> unstagedNow = List.copyOf(unstaged);
+    clearDifference();
+    return Futures.callOperation(() -> describeFiles.apply(unstagedNow))
+        .thenCompose(described -> base.appendRun(withdrawnNow, described, createWriter.get()));
+  }
+
+  private void clearDifference() {
+    withdrawn.clear();
+    unstaged.clear();
+    descriptions.clear();
+  }
+
   /** An inline set and its amendments are in the same record. */
-  private boolean exceedsInlineLimit(
+  private boolean fitsInline(
       CompletableFuture<StagedFiles> base, long maxInlineByteCount, long maxAmendedByteCount) {
     long baseByteCount =
         base.isDone() ? base.join().getSet().getInlineFiles().size() : maxInlineByteCount;
     long amendedByteCount = estimateAmendedByteCount();
-    return amendedByteCount > 0
-        && baseByteCount + amendedByteCount > Math.max(maxInlineByteCount, maxAmendedByteCount);
+    return amendedByteCount == 0
+        || (amendedByteCount <= maxAmendedByteCount
+            && baseByteCount + amendedByteCount
+                <= Math.max(maxInlineByteCount, maxAmendedByteCount));
+  }
+
+  /** The indexes of all skipped files stay in the record. */
+  private boolean canAppendRun(CompletableFuture<StagedFiles> base, long maxAmendedByteCount) {
+    if (!allowsRuns || !base.isDone() || unstaged.isEmpty()) {
+      return false;
+    }
+    long skippedCount = withdrawn.size();
+    for (PartReference part : base.join().getSet().getPartsList()) {
+      skippedCount += part.getEdit().getSkippedIndexesCount();
+    }
+    int runCount = base.join().getRunCount();
+    return runCount > 0
+        && runCount < MAX_RUN_COUNT
+        && skippedCount < stagedFileCount
+        && Integer.BYTES * skippedCount <= maxAmendedByteCount;
   }
 
   private long estimateAmendedByteCount() {
