@@ -213,7 +213,8 @@ public final class Snapshot {
     return session;
   }
 
-  TableFormat getFormat() {
+  @Internal
+  public TableFormat getFormat() {
     return description.getFormat();
   }
 

@@ -410,7 +410,7 @@ public final class HistoryChecker {
             lists -> state.files().findMissing(ImmutableList.copyOf(Iterables.concat(lists))))
         .thenApply(
             missing -> {
-              if ((request.getLockLeaseId() != 0 || request.hasHold())
+              if ((request.getLockLeaseId() != 0 || request.getReadPredicatesCount() > 0)
                   && LoadedCommit.isStaged(request)
                   && commit.damage() == null) {
                 attempts.putAttempt(

@@ -174,8 +174,8 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   }
 
   public long getDeletedRowCount() {
-    return FileAttributes.hasVector(getFlags())
-        ? findDeletionVector().orElseThrow().cardinality()
+    return hasDeletionVector()
+        ? DeletionVector.readCardinality(new ByteReader(bytes, getVectorOffset(), end))
         : 0;
   }
 
@@ -303,14 +303,20 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
    */
   public long computeHash() {
     long contentHash = computeContentHash();
-    return getFlags() <= HAS_FIELD_IDS
-        ? contentHash
-        : contentHash + getAttributes().computeHash(contentHash);
+    if (getFlags() <= HAS_FIELD_IDS) {
+      return contentHash;
+    }
+    long hash = contentHash + readAttributesBeforeVector().computeHash(contentHash);
+    return hasDeletionVector()
+        ? hash
+            + FileAttributes.computeVectorFactor(contentHash)
+                * hashRange(getVectorOffset(), getIdentityEnd())
+        : hash;
   }
 
   /** Returns the share of {@link #computeHash} that comes from the lineage. */
   public long computeLineageHash() {
-    return hasLineage() ? getAttributes().computeLineageHash(computeContentHash()) : 0;
+    return hasLineage() ? readAttributesBeforeVector().computeLineageHash(computeContentHash()) : 0;
   }
 
   /** Returns a 64-bit hash that depends only on the path. */
@@ -434,6 +440,12 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
     return end - position >= OMISSION_MARKER.length
         && bytes[position] == OMISSION_MARKER[0]
         && bytes[position + 1] == OMISSION_MARKER[1];
+  }
+
+  /** Decoding a vector's paths takes longer than all the rest of a hash. */
+  private FileAttributes readAttributesBeforeVector() {
+    return FileAttributes.readAttributes(
+        getFlags() & ~FileAttributes.HAS_VECTOR, new ByteReader(bytes, skipCounts(2), end));
   }
 
   private boolean hasOnlyStatisticsOf(DataFile other) {

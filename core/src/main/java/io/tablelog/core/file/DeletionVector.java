@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.math.LongMath;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
@@ -124,6 +125,13 @@ public record DeletionVector(
   }
 
   static void skipVector(ByteReader reader) {
+    readCardinality(reader);
+    reader.skipVarints(1);
+  }
+
+  /** Reads a vector through its cardinality, without decoding its parts. */
+  @CanIgnoreReturnValue
+  static long readCardinality(ByteReader reader) {
     PathCodec.skipPath(reader);
     reader.skipVarints(1);
     if (reader.readVarint() == HAS_EARLIER_PARTS) {
@@ -133,7 +141,7 @@ public record DeletionVector(
       }
       reader.skipVarints(1);
     }
-    reader.skipVarints(2);
+    return reader.readVarint();
   }
 
   void writeTo(ByteWriter writer) {

@@ -119,16 +119,14 @@ public record FileAttributes(
   }
 
   /**
-   * Returns what these attributes add to the hash of a file. It is linear in each number, so a
-   * commit that assigns row ids and a version updates the digest without visiting its files.
+   * Returns what these attributes, apart from the vector, add to the hash of a file. It is linear
+   * in each number, so a commit that assigns row ids and a version updates the digest without
+   * visiting its files.
    */
   long computeHash(long contentHash) {
     long hash = computeLineageHash(contentHash);
     if (partitionSpecId != 0) {
       hash += computeFactor(contentHash, HAS_SPEC_ID) * partitionSpecId;
-    }
-    if (deletionVector.isPresent()) {
-      hash += computeFactor(contentHash, HAS_VECTOR) * hashVector(deletionVector.get());
     }
     return hash;
   }
@@ -151,9 +149,7 @@ public record FileAttributes(
     return Hashing.farmHashFingerprint64().hashLong(contentHash + flag).asLong() | 1;
   }
 
-  private static long hashVector(DeletionVector vector) {
-    ByteWriter writer = new ByteWriter(64);
-    vector.writeTo(writer);
-    return Hashing.farmHashFingerprint64().hashBytes(writer.bytes, 0, writer.length).asLong();
+  static long computeVectorFactor(long contentHash) {
+    return computeFactor(contentHash, HAS_VECTOR);
   }
 }

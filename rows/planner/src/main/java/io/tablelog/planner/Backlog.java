@@ -3,9 +3,12 @@ package io.tablelog.planner;
 import io.tablelog.client.Change;
 import io.tablelog.client.HistoryEntry;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.file.MarkerFiles;
 import io.tablelog.core.file.Partition;
 import io.tablelog.jobs.rewrite.BlockingJob;
+import io.tablelog.parquet.deletion.DeletionVectorReader;
+import io.tablelog.parquet.store.Transfers;
 import io.tablelog.planner.task.FileActions;
 import io.tablelog.planner.task.FileChange;
 import io.tablelog.planner.task.StatementPlan;
@@ -19,6 +22,7 @@ import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Reduces concurrent commits to the net changes that a statement must examine. It has no state for
@@ -38,6 +42,10 @@ final class Backlog {
   private final Map<String, AffectedFile> affectedFiles = new HashMap<>();
 
   private final Map<String, FileChange> changes = new HashMap<>();
+
+  /** The paths among {@link #changes} whose deleted rows may have become live again. */
+  private final Set<String> restoredPaths = new HashSet<>();
+
   private boolean hasLargeCommit;
 
   record AffectedFile(DataFile file, FileActions actions) {
@@ -73,6 +81,9 @@ final class Backlog {
       }
     }
     HistoryEntry.Kind kind = commit.entry().kind();
+    if (kind == HistoryEntry.Kind.RESTORE || kind == HistoryEntry.Kind.IMPORT) {
+      restoredPaths.addAll(addedPaths);
+    }
     // Across partition specifications, a compaction moves rows between partitions.
     boolean keepsPartitionRows =
         kind == HistoryEntry.Kind.COMPACTION
@@ -113,6 +124,36 @@ final class Backlog {
     affectedFiles.keySet().removeAll(changes.keySet());
   }
 
+  /**
+   * Reads the parts that other commits have added to the vectors of examined files, up to {@code
+   * maxByteCount}. A round then reads no vector of these files, and opens only those that have lost
+   * a row with an action.
+   */
+  void readAddedPositions(DeletionVectorReader reader, long maxByteCount) {
+    Map<String, List<DeletionVector.Part>> partsByPath = new HashMap<>();
+    Set<DeletionVector.Part> allParts = new HashSet<>();
+    long byteCount = 0;
+    for (Map.Entry<String, FileChange> change : changes.entrySet()) {
+      List<DeletionVector.Part> parts = change.getValue().listUnreadParts();
+      byteCount += parts.stream().mapToLong(DeletionVector.Part::byteCount).sum();
+      if (byteCount > maxByteCount) {
+        break;
+      }
+      if (!parts.isEmpty() && !restoredPaths.contains(change.getKey())) {
+        partsByPath.put(change.getKey(), parts);
+        allParts.addAll(parts);
+      }
+    }
+    Map<DeletionVector.Part, RoaringBitmap> bitmaps =
+        Transfers.awaitResult(reader.readParts(allParts));
+    partsByPath.forEach(
+        (path, parts) ->
+            changes.computeIfPresent(
+                path,
+                (unused, change) ->
+                    change.withAddedPositions(parts.stream().map(bitmaps::get).toList())));
+  }
+
   boolean isEmpty() {
     return changes.isEmpty();
   }
@@ -147,6 +188,7 @@ final class Backlog {
             .sorted(Comparator.comparing(FileChange::getFile, OLDEST_FIRST))
             .toList();
     changes.clear();
+    restoredPaths.clear();
     hasLargeCommit = false;
     return taken;
   }

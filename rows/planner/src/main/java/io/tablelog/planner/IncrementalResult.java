@@ -98,6 +98,14 @@ final class IncrementalResult {
     backlog.outdateRows(needsEvaluationByHash);
   }
 
+  /** Finds out which actions the positions that other commits have added take back. */
+  void readAddedPositions() {
+    if (!plan.copiesOnWrite()) {
+      backlog.readAddedPositions(
+          driverOpener.getReader().getVectorReader(), execution.getMaxDriverWeight());
+    }
+  }
+
   boolean hasRecountedSourceRows() {
     return !recountedSourceRows.isEmpty();
   }
@@ -132,7 +140,7 @@ final class IncrementalResult {
   /** Uploads updated rows, inserted rows and vectors at once, so that a round waits for one PUT. */
   private void runInDriver(
       StatementPlan roundPlan, List<FileChange> changes, boolean createsDeleteFiles) {
-    RowRemover remover = new RowRemover(roundPlan, roundCount > 1, createsDeleteFiles);
+    RowRemover remover = new RowRemover(roundPlan, createsDeleteFiles);
     SourceLookup lookup = changes.isEmpty() ? SourceIndex.EMPTY : source.rows().openDriverLookup();
     try (MatchTask task = MatchTask.createInDriver(roundPlan, lookup, driverOpener, changes)) {
       MatchTask.Effects effects = task.examineRows();
@@ -162,9 +170,7 @@ final class IncrementalResult {
       applyWrites(assignments.get(index).inputs(), results.get(index).writes());
     }
     applyEffects(
-        plan,
-        results.stream().map(MatchTask.Result::effects).toList(),
-        new RowRemover(plan, false));
+        plan, results.stream().map(MatchTask.Result::effects).toList(), new RowRemover(plan));
   }
 
   private void applyWrites(List<FileChange> changes, MatchTask.Writes writes) {

@@ -13,6 +13,7 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.StatisticsSelection;
+import io.tablelog.core.log.FormatFeature;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableProperties;
@@ -127,6 +128,8 @@ final class StatementRun extends BlockingJob<Committed> {
         countsMatches,
         hasLineage(transaction.getSnapshot()),
         copiesOnWrite(transaction.getSnapshot()),
+        !copiesOnWrite(transaction.getSnapshot())
+            && FormatFeature.ADDED_POSITIONS.isEnabledIn(transaction.getSnapshot().getFormat()),
         System.currentTimeMillis(),
         ImmutableIntArray.of(),
         /* isInHold= */ false);
@@ -254,6 +257,7 @@ final class StatementRun extends BlockingJob<Committed> {
     commits.forEach(backlog::addCommit);
     commits.forEach(markers::addCommit);
     result.setCopyCounts(targetReads.getCopyCounts());
+    result.readAddedPositions();
   }
 
   private Predicate getAllReads() {

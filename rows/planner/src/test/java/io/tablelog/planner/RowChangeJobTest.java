@@ -11,6 +11,7 @@ import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.DeletionVector;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableProperties;
 import io.tablelog.jobs.Job;
@@ -18,6 +19,7 @@ import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.rewrite.RedoPolicy;
 import io.tablelog.planner.engine.Execution;
 import io.tablelog.planner.engine.Statement;
+import io.tablelog.storage.ObjectStore;
 import io.tablelog.testing.KnownBugs;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,7 +57,7 @@ class RowChangeJobTest {
   }
 
   @Test
-  void choosesBetweenVectorAndRewriteByTheShareOfDeletedRows() {
+  void addsPositionsWhateverTheShareOfDeletedRows() {
     table.appendRows(createRows(0, 100));
     String path = scanFiles().get(0).getPhysicalPath();
     commitMerge(Merge.createUpsert(createRows(0, 30)), () -> {});
@@ -67,7 +69,58 @@ class RowChangeJobTest {
     commitMerge(Merge.createUpsert(createRows(30, 60)), () -> {});
     assertThat(scanFiles())
         .extracting(DataFile::getPhysicalRowCount)
-        .containsExactlyInAnyOrder(30L, 30L, 40L);
+        .containsExactlyInAnyOrder(30L, 30L, 100L);
+  }
+
+  @Test
+  void keepsItsPartBesideDisjointPositionsWithoutOpeningTheFile() {
+    table.appendRows(createRows(0, 100));
+    String path = scanFiles().get(0).getPhysicalPath();
+    ObjectStore store = table.getTable().getObjectStore();
+    byte[] content = store.getObject(path).join().orElseThrow().bytes();
+    List<String> vectorKeys = new ArrayList<>();
+    Merge merge = Merge.createUpsert(createRows(0, 10));
+
+    JobResult result =
+        createJob(
+                merge,
+                NO_DELAYS,
+                round -> {
+                  if (round == 1) {
+                    commitMerge(Merge.createUpsert(createRows(50, 60)), () -> {});
+                    vectorKeys.addAll(listVectorKeys());
+                    store.deleteObjects(List.of(path)).join();
+                  }
+                })
+            .commitWithoutBatchId();
+
+    store.putObject(path, content).join();
+    table.checkSerialResult(merge, result.version());
+    assertThat(result.roundCount()).isEqualTo(2);
+    assertThat(listVectorKeys()).hasSize(2).isEqualTo(vectorKeys);
+    assertThat(scanFiles())
+        .flatMap(DataFile::listVectorParts)
+        .extracting(DeletionVector.Part::path)
+        .containsExactlyInAnyOrderElementsOf(vectorKeys);
+  }
+
+  @Test
+  void writesItsPartAgainAfterAnotherCommitTookOneOfItsRows() {
+    table.appendRows(createRows(0, 100));
+
+    commitMerge(
+        Merge.createUpsert(createRows(0, 10)),
+        () -> commitMerge(Merge.createUpsert(createRows(9, 20)), () -> {}));
+
+    assertThat(scanFiles())
+        .filteredOn(file -> file.getPhysicalRowCount() == 100)
+        .flatMap(DataFile::listVectorParts)
+        .extracting(DeletionVector.Part::cardinality)
+        .containsExactly(11L, 9L);
+  }
+
+  private List<String> listVectorKeys() {
+    return listDataKeys().stream().filter(key -> key.endsWith(DeletionVector.PATH_SUFFIX)).toList();
   }
 
   @Test

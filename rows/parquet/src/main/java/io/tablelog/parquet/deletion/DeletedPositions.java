@@ -1,6 +1,7 @@
 package io.tablelog.parquet.deletion;
 
 import io.tablelog.core.file.DeletionVector;
+import java.io.Serializable;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -10,7 +11,8 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param bitmaps the positions of each of {@code parts}
  */
-public record DeletedPositions(List<DeletionVector.Part> parts, List<RoaringBitmap> bitmaps) {
+public record DeletedPositions(List<DeletionVector.Part> parts, List<RoaringBitmap> bitmaps)
+    implements Serializable {
   public static final DeletedPositions NONE = new DeletedPositions(List.of(), List.of());
 
   public boolean containsPosition(int position) {

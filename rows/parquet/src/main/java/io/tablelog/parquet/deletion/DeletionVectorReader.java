@@ -92,7 +92,8 @@ public final class DeletionVectorReader {
         .thenApply(unused -> bitmaps);
   }
 
-  private static RoaringBitmap mergeParts(DeletedPositions positions) {
+  /** Returns a new bitmap with the positions of all parts, and checks that they are disjoint. */
+  public static RoaringBitmap mergeParts(DeletedPositions positions) {
     RoaringBitmap union = positions.computeUnion();
     checkState(
         union.getLongCardinality()

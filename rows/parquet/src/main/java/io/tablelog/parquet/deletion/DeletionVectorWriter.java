@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
@@ -54,16 +55,14 @@ public final class DeletionVectorWriter {
    *     if it is earlier
    */
   public DeletionVector addVector(DataFile file, RoaringBitmap positions, long deletionTimeMs) {
-    return addPart(file, List.of(), positions, deletionTimeMs);
+    return addPart(file, 0, positions, deletionTimeMs);
   }
 
   /** A vector that was added, and its content. */
   public record ExtendedVector(DeletionVector vector, DeletedPositions positions) {}
 
   /**
-   * Like {@link #addVector}, but keeps the large parts of the current vector. The sizes of the
-   * parts form a geometric series from all positions down to the {@code additional} ones, so the
-   * amortized cost of a position is the fourth root of that ratio.
+   * Like {@link #addVector}, but keeps the parts that {@link #countKeptParts} selects.
    *
    * @param current the content of the file's vector
    * @param additional positions that {@code current} lacks
@@ -76,28 +75,65 @@ public final class DeletionVectorWriter {
                 .noneMatch(part -> RoaringBitmap.intersects(part, additional)),
         "current is not the vector of %s, or has one of the additional positions",
         file);
-    double totalCount = (double) file.getDeletedRowCount() + additional.getLongCardinality();
-    double ratio =
-        Math.pow(totalCount / additional.getLongCardinality(), 1.0 / DeletionVector.MAX_PART_COUNT);
+    int keptCount = countKeptParts(file, additional.getLongCardinality());
     List<RoaringBitmap> bitmaps = new ArrayList<>(current.bitmaps());
     RoaringBitmap newest = additional;
-    while (!bitmaps.isEmpty()
-        && (bitmaps.size() == DeletionVector.MAX_PART_COUNT
-            || current.parts().get(bitmaps.size() - 1).byteCount() < MIN_KEPT_BYTE_COUNT
-            || newest.getLongCardinality() > totalCount / Math.pow(ratio, bitmaps.size()))) {
+    while (bitmaps.size() > keptCount) {
       newest = RoaringBitmap.or(newest, bitmaps.remove(bitmaps.size() - 1));
     }
-    DeletionVector vector =
-        addPart(file, current.parts().subList(0, bitmaps.size()), newest, deletionTimeMs);
+    DeletionVector vector = addPart(file, keptCount, newest, deletionTimeMs);
     bitmaps.add(newest);
     return new ExtendedVector(vector, new DeletedPositions(vector.listParts(), bitmaps));
   }
 
-  private DeletionVector addPart(
-      DataFile file,
-      List<DeletionVector.Part> earlierParts,
-      RoaringBitmap positions,
-      long deletionTimeMs) {
+  /**
+   * Returns how many parts of the vector of {@code file} are too large to be written again with
+   * {@code additionalCount} positions. The sizes of the parts form a geometric series from all
+   * positions down to the additional ones, so the amortized cost of a position is the fourth root
+   * of that ratio.
+   */
+  public static int countKeptParts(DataFile file, long additionalCount) {
+    List<DeletionVector.Part> parts = file.listVectorParts();
+    double totalCount = (double) file.getDeletedRowCount() + additionalCount;
+    double ratio = Math.pow(totalCount / additionalCount, 1.0 / DeletionVector.MAX_PART_COUNT);
+    int keptCount = parts.size();
+    long newestCount = additionalCount;
+    while (keptCount > 0
+        && (keptCount == DeletionVector.MAX_PART_COUNT
+            || parts.get(keptCount - 1).byteCount() < MIN_KEPT_BYTE_COUNT
+            || newestCount > totalCount / Math.pow(ratio, keptCount))) {
+      newestCount += parts.get(--keptCount).cardinality();
+    }
+    return keptCount;
+  }
+
+  /**
+   * Returns the vector of {@code file} with its first {@code keptCount} parts and with {@code
+   * part}, which has the positions of the other parts and none of the kept ones.
+   */
+  public static DeletionVector createVector(
+      DataFile file, int keptCount, DeletionVector.Part part, long deletionTimeMs) {
+    Optional<DeletionVector> current = file.findDeletionVector();
+    List<DeletionVector.Part> keptParts =
+        current.map(DeletionVector::listParts).orElse(List.of()).subList(0, keptCount);
+    long cardinality = part.cardinality();
+    for (DeletionVector.Part kept : keptParts) {
+      cardinality += kept.cardinality();
+    }
+    return new DeletionVector(
+        part.path(),
+        part.offset(),
+        part.byteCount(),
+        cardinality,
+        Math.min(
+            current.map(DeletionVector::oldestDeletionTimeMs).orElse(deletionTimeMs),
+            deletionTimeMs),
+        keptParts);
+  }
+
+  /** Like {@link #createVector}, for a new part with {@code positions}. */
+  public DeletionVector addPart(
+      DataFile file, int keptCount, RoaringBitmap positions, long deletionTimeMs) {
     checkArgument(
         !positions.isEmpty()
             && Integer.toUnsignedLong(positions.last()) < file.getPhysicalRowCount(),
@@ -107,19 +143,14 @@ public final class DeletionVectorWriter {
       content.writeBytes(MAGIC);
     }
     byte[] blob = DeletionVectorCodec.encodeBlob(positions);
-    DeletionVector vector =
-        new DeletionVector(
+    DeletionVector.Part part =
+        new DeletionVector.Part(
             blobs.isEmpty() ? allocatePath.get() : blobs.get(0).part().path(),
             content.size(),
             blob.length,
-            positions.getLongCardinality()
-                + earlierParts.stream().mapToLong(DeletionVector.Part::cardinality).sum(),
-            file.getAttributes()
-                .deletionVector()
-                .map(current -> Math.min(current.oldestDeletionTimeMs(), deletionTimeMs))
-                .orElse(deletionTimeMs),
-            earlierParts);
-    blobs.add(new Blob(getLocation(store, file), vector.listParts().get(earlierParts.size())));
+            positions.getLongCardinality());
+    DeletionVector vector = createVector(file, keptCount, part, deletionTimeMs);
+    blobs.add(new Blob(getLocation(store, file), part));
     content.writeBytes(blob);
     if (content.size() >= TARGET_BYTE_COUNT) {
       uploadObject();

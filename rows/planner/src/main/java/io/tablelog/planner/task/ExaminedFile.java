@@ -1,6 +1,9 @@
 package io.tablelog.planner.task;
 
 import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.DeletionVector;
+import io.tablelog.parquet.deletion.DeletedPositions;
+import io.tablelog.parquet.deletion.DeletionVectorReader;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.planner.source.KeyCandidates;
@@ -17,8 +20,8 @@ import org.roaringbitmap.RoaringBitmap;
 final class ExaminedFile {
   final FileChange change;
 
-  /** The positions that the read version's vector deletes. */
-  final RoaringBitmap deleted;
+  /** The read version's vector, unless the change states the lost rows. */
+  private final DeletedPositions deleted;
 
   /** Live rows that the statement has not examined, or must evaluate again. */
   final RoaringBitmap appeared;
@@ -36,13 +39,22 @@ final class ExaminedFile {
   final RoaringBitmap outdated;
 
   private final List<KeyCandidates> keys;
+
+  /** Right for every row that has an action, or has appeared. */
   private final RoaringBitmap live;
 
-  private ExaminedFile(FileChange change, RoaringBitmap deletedBefore, RoaringBitmap deletedAfter) {
+  private ExaminedFile(
+      FileChange change, DeletedPositions deletedBefore, DeletedPositions deletedAfter) {
     this.change = change;
     deleted = deletedAfter;
-    live = getLivePositions(change.after(), deletedAfter);
-    appeared = RoaringBitmap.andNot(live, getLivePositions(change.before(), deletedBefore));
+    PackedBitmap lostRows = change.lostRows();
+    if (lostRows == null) {
+      live = getLivePositions(change.after(), deletedAfter);
+      appeared = RoaringBitmap.andNot(live, getLivePositions(change.before(), deletedBefore));
+    } else {
+      live = TableReader.getLivePositions(change.getFile(), lostRows.toBitmap());
+      appeared = new RoaringBitmap();
+    }
     changed = change.actions().changed().toBitmap();
     matched = change.actions().matched().toBitmap();
     segments = new ArrayList<>(change.actions().segments());
@@ -66,19 +78,24 @@ final class ExaminedFile {
     }
   }
 
-  /** Reads the old and the new vectors of {@code changes}, with few requests. */
+  /** Reads the old and the new vectors of the {@code changes} that need them, with few requests. */
   static List<ExaminedFile> readVectors(TableReader reader, List<FileChange> changes) {
     List<DataFile> files =
         changes.stream()
+            .filter(change -> change.lostRows() == null)
             .flatMap(change -> Stream.of(change.before(), change.after()))
             .filter(Objects::nonNull)
             .toList();
-    Iterator<RoaringBitmap> vectors =
-        Transfers.awaitResult(reader.getVectorReader().readVectors(files)).iterator();
+    Iterator<DeletedPositions> vectors =
+        Transfers.awaitResult(reader.getVectorReader().readPositions(files, file -> List.of()))
+            .iterator();
     List<ExaminedFile> examined = new ArrayList<>();
     for (FileChange change : changes) {
-      RoaringBitmap before = change.before() == null ? new RoaringBitmap() : vectors.next();
-      RoaringBitmap after = change.after() == null ? new RoaringBitmap() : vectors.next();
+      boolean isRead = change.lostRows() == null;
+      DeletedPositions before =
+          isRead && change.before() != null ? vectors.next() : DeletedPositions.NONE;
+      DeletedPositions after =
+          isRead && change.after() != null ? vectors.next() : DeletedPositions.NONE;
       examined.add(new ExaminedFile(change, before, after));
     }
     return examined;
@@ -86,20 +103,34 @@ final class ExaminedFile {
 
   /** Returns what the file must lose, if the statement changes one of its live rows. */
   Optional<Removal> findRemoval() {
-    return RoaringBitmap.intersects(changed, live)
-        ? Optional.of(new Removal(change.getFile(), RoaringBitmap.or(deleted, changed)))
-        : Optional.empty();
+    RoaringBitmap positions = RoaringBitmap.and(changed, live);
+    if (positions.isEmpty()) {
+      return Optional.empty();
+    }
+    FileActions previous = change.actions();
+    boolean keepsPositions =
+        previous.storedPart() != null && positions.equals(previous.changed().toBitmap());
+    return Optional.of(
+        new Removal(
+            change.getFile(),
+            positions,
+            deleted,
+            keepsPositions ? previous.storedPart() : null,
+            /* isContended= */ change.before() != null));
   }
 
-  FileActions getLiveActions() {
+  FileActions getLiveActions(DeletionVector.@Nullable Part storedPart) {
     return new FileActions(
         new PackedBitmap(RoaringBitmap.and(changed, live)),
         new PackedBitmap(RoaringBitmap.and(matched, live)),
         segments,
-        keys.isEmpty() ? KeyedRows.NONE : KeyedRows.ofKeys(keys));
+        keys.isEmpty() ? KeyedRows.NONE : KeyedRows.ofKeys(keys),
+        storedPart);
   }
 
-  private static RoaringBitmap getLivePositions(@Nullable DataFile file, RoaringBitmap deleted) {
-    return file == null ? new RoaringBitmap() : TableReader.getLivePositions(file, deleted);
+  private static RoaringBitmap getLivePositions(@Nullable DataFile file, DeletedPositions deleted) {
+    return file == null
+        ? new RoaringBitmap()
+        : TableReader.getLivePositions(file, DeletionVectorReader.mergeParts(deleted));
   }
 }

@@ -1,10 +1,12 @@
 package io.tablelog.planner.task;
 
+import io.tablelog.core.file.DeletionVector;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -14,12 +16,17 @@ import org.roaringbitmap.RoaringBitmap;
  * @param matched the positions that keep a source row from being inserted
  * @param segments where the updated rows are
  * @param keyedRows empty unless the source has a condition
+ * @param storedPart an uploaded part of a deletion vector with exactly {@code changed}, or null
  */
 public record FileActions(
-    PackedBitmap changed, PackedBitmap matched, List<OutputSegment> segments, KeyedRows keyedRows)
+    PackedBitmap changed,
+    PackedBitmap matched,
+    List<OutputSegment> segments,
+    KeyedRows keyedRows,
+    DeletionVector.@Nullable Part storedPart)
     implements Serializable {
   public static final FileActions NONE =
-      new FileActions(PackedBitmap.EMPTY, PackedBitmap.EMPTY, List.of(), KeyedRows.NONE);
+      new FileActions(PackedBitmap.EMPTY, PackedBitmap.EMPTY, List.of(), KeyedRows.NONE, null);
 
   public FileActions {
     matched = matched.shareWith(changed);
@@ -30,7 +37,7 @@ public record FileActions(
   public Optional<FileActions> outdateRows(Map<Long, Boolean> needsEvaluationByHash) {
     return keyedRows
         .outdateRows(needsEvaluationByHash)
-        .map(rows -> new FileActions(changed, matched, segments, rows));
+        .map(rows -> new FileActions(changed, matched, segments, rows, storedPart));
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.tablelog.planner.task;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -17,6 +18,7 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -128,7 +130,7 @@ public final class MatchTask implements AutoCloseable {
   }
 
   public Result runBothSteps(boolean createsDeleteFiles) {
-    return new Result(examineRows(), finishWrites(new RowRemover(plan, false, createsDeleteFiles)));
+    return new Result(examineRows(), finishWrites(new RowRemover(plan, createsDeleteFiles)));
   }
 
   /** Evaluates the rows. Their files are complete only after {@link #finishWrites}. */
@@ -161,19 +163,27 @@ public final class MatchTask implements AutoCloseable {
 
   /** Stores the updated rows and the vectors or copies, concurrently. */
   public Writes finishWrites(RowRemover remover) {
-    List<Removal> removals = files.stream().flatMap(file -> file.findRemoval().stream()).toList();
-    var replacements =
+    Map<ExaminedFile, Removal> removals = new LinkedHashMap<>();
+    files.forEach(file -> file.findRemoval().ifPresent(removal -> removals.put(file, removal)));
+    var removed =
         CompletableFuture.supplyAsync(
-            () -> remover.removeRows(removals), plan.engine().getExecutor());
+            () -> remover.removeRows(List.copyOf(removals.values())), plan.engine().getExecutor());
     List<DataFile> outputs = output.finishFiles();
+    Map<String, List<DataFile>> replacements = Transfers.awaitResult(removed);
     Map<String, FileActions> actionsByPath = new HashMap<>();
     for (ExaminedFile file : files) {
-      FileActions actions = file.getLiveActions();
+      String path = file.change.getFile().getPhysicalPath();
+      Removal removal = removals.get(file);
+      FileActions actions =
+          file.getLiveActions(
+              removal == null
+                  ? null
+                  : remover.findReusablePart(removal, requireNonNull(replacements.get(path))));
       if (!actions.isEmpty()) {
-        actionsByPath.put(file.change.getFile().getPhysicalPath(), actions);
+        actionsByPath.put(path, actions);
       }
     }
-    return new Writes(actionsByPath, Transfers.awaitResult(replacements), outputs);
+    return new Writes(actionsByPath, replacements, outputs);
   }
 
   @Override

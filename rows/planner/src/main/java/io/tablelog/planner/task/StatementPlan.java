@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  * @param insertsRows whether matches must be counted
  * @param hasLineage whether the table's rows have ids
  * @param copiesOnWrite whether the table allows no deletion vector
+ * @param addsPositions whether a vector may keep the parts of the one that it replaces
  * @param startTimeMs the time that vectors record for the statement's deletions
  * @param copyCounts the number of copies of each source row, or nothing if that is always 1
  * @param isInHold whether other writers wait for the task
@@ -40,6 +41,7 @@ public record StatementPlan(
     boolean insertsRows,
     boolean hasLineage,
     boolean copiesOnWrite,
+    boolean addsPositions,
     long startTimeMs,
     ImmutableIntArray copyCounts,
     boolean isInHold)
@@ -92,6 +94,7 @@ public record StatementPlan(
         insertsRows,
         hasLineage,
         copiesOnWrite,
+        addsPositions,
         startTimeMs,
         counts,
         runsInHold);

@@ -22,7 +22,8 @@ class FileActionsTest {
             new PackedBitmap(positions.clone()),
             List.of(
                 OutputSegment.ofConsecutiveRows("data/1/1/0123456789abcdef.parquet", positions, 0)),
-            KeyedRows.NONE);
+            KeyedRows.NONE,
+            null);
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (ObjectOutputStream output = new ObjectOutputStream(bytes)) {
       output.writeObject(actions);
