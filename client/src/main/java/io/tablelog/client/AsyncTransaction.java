@@ -30,6 +30,7 @@ import io.tablelog.core.file.RowCounts;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.AlterTable;
 import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.EntryPurpose;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.format.Reservation;
 import io.tablelog.core.lease.HeldLease;
@@ -254,6 +255,11 @@ public final class AsyncTransaction {
 
   public void setRowCounts(RowCounts counts) {
     commit.setRowCounts(counts);
+  }
+
+  @Internal
+  public void setPurpose(EntryPurpose purpose) {
+    commit.setPurpose(purpose);
   }
 
   public void setOperation(String operation) {

@@ -9,6 +9,7 @@ import io.tablelog.core.log.RowCountsCodec;
 import io.tablelog.core.message.TimestampedEntry;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.TableDefinitionCodec;
+import io.tablelog.core.state.Purposes;
 import io.tablelog.core.state.StagedObject;
 import java.time.Instant;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
  *     that is over a minute ahead
  * @param logSequence the log object that holds the entry
  * @param operation the writer's label, such as "append" or "merge"
+ * @param purpose what the commit is for, whatever its label
  * @param principal the caller that a server authenticated, or empty
  * @param definition the new definition, for {@link Kind#CREATE} and {@link Kind#ALTER}
  * @param members the batches that were committed together in this version, in the order of their
@@ -41,7 +43,8 @@ public record HistoryEntry(
     FileTotals removed,
     Optional<TableDefinition> definition,
     List<Member> members,
-    Optional<RowCounts> rowCounts) {
+    Optional<RowCounts> rowCounts,
+    Purpose purpose) {
   /**
    * One batch of a group. The commit's own principal has vouched for {@code principal}.
    *
@@ -77,6 +80,22 @@ public record HistoryEntry(
     IMPORT
   }
 
+  /** What a commit is for. A later release may add values. */
+  public enum Purpose {
+    /** None of the following. */
+    GENERAL,
+    /** Commits change batches. */
+    UPSERT,
+    /** Compacts the newest files of a busy table. */
+    SHORT_COMPACTION,
+    /** Changes the definition under a condition on the rows, and changes no row. */
+    CHECKED_ALTERATION,
+    /** Follows or adopts a Delta or Iceberg table. */
+    MIGRATION_STEP,
+    RENAME,
+    UNDROP
+  }
+
   @Internal
   public static HistoryEntry of(TimestampedEntry timestamped) {
     Entry entry = timestamped.getEntry();
@@ -105,7 +124,8 @@ public record HistoryEntry(
                         member.getAppendedRowCount(),
                         RowCountsCodec.findCounts(member)))
             .toList(),
-        RowCountsCodec.findCounts(entry));
+        RowCountsCodec.findCounts(entry),
+        Purpose.valueOf(Purposes.getPurpose(entry).name()));
   }
 
   /**

@@ -124,7 +124,7 @@ class AddedPositionsTest extends DirectModeFixture {
       merge.commitWithoutBatchId();
     }
 
-    assertThat(scores.getSnapshot().getRowCount()).isEqualTo(99L * fileCount - 3 * changedCount);
+    assertThat(scores.getSnapshot().getRowCount()).isEqualTo(99L * fileCount - 3L * changedCount);
     assertCompleteStatistics(fileCount);
     assertThat(scores.writeCheckpoint()).isTrue();
     assertCompleteStatistics(fileCount);

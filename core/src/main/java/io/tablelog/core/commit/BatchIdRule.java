@@ -2,8 +2,10 @@ package io.tablelog.core.commit;
 
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.EntryPurpose;
 import io.tablelog.core.format.TableHeaderOrBuilder;
 import io.tablelog.core.schema.TableProperties;
+import io.tablelog.core.state.Purposes;
 import io.tablelog.core.state.StagedObject;
 
 /** Enforces the table property {@link TableProperties#REQUIRE_BATCH_ID}. */
@@ -28,7 +30,7 @@ public final class BatchIdRule {
 
   /** An alteration that depends on a read commits with an empty data entry. */
   private static boolean isPartOfAlteration(Entry entry) {
-    return entry.getOperation().equals("alter")
+    return Purposes.getPurpose(entry) == EntryPurpose.CHECKED_ALTERATION
         && entry.getData().getAdded().getFileCount() == 0
         && entry.getData().getRemoved().getFileCount() == 0;
   }

@@ -9,6 +9,7 @@ import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.CloseLease;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LeaseHolder;
+import io.tablelog.core.format.LeasePurpose;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.format.PublishCheckpoint;
@@ -24,6 +25,7 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.state.LeaseHolders;
 import io.tablelog.core.state.LeaseIds;
+import io.tablelog.core.state.Purposes;
 import io.tablelog.core.state.TableState;
 import io.tablelog.storage.ObjectStore;
 import java.time.Duration;
@@ -43,9 +45,6 @@ final class Checkpointer {
 
   /** Keeps checkpoint bytes under ten times the log bytes when a large table has small commits. */
   private static final int MAXIMUM_MANIFEST_BYTES_PER_TAIL_BYTE = 6;
-
-  /** The owner of a compacting checkpoint's lease, for which all other writers wait. */
-  private static final String COMPACTING_OWNER = "compacting checkpoint";
 
   private static final Duration COMPACTING_PRIORITY_PERIOD =
       REPAIR_RENEWAL_INTERVAL.multipliedBy(5);
@@ -197,7 +196,7 @@ final class Checkpointer {
 
   /** On a fast log, incremental checkpoints would otherwise always publish first. */
   private static boolean isCompacting(Lease lease, TableState state) {
-    return lease.getOwner().equals(COMPACTING_OWNER)
+    return Purposes.getPurpose(lease) == LeasePurpose.COMPACTING_CHECKPOINT
         && Math.abs(state.position().timestampMs() - lease.getRenewedTimestampMs())
             < COMPACTING_PRIORITY_PERIOD.toMillis();
   }
@@ -205,8 +204,13 @@ final class Checkpointer {
   private CompletableFuture<Long> openLease(Mode mode) {
     OpenLease.Builder lease =
         OpenLease.newBuilder()
-            .setOwner(mode == Mode.COMPACTING ? COMPACTING_OWNER : LeaseHolders.CHECKPOINT_OWNER)
+            .setOwner(LeaseHolders.CHECKPOINT_OWNER)
             .setTimeoutMs(settings.checkpointLeaseTimeout().toMillis());
+    if (mode == Mode.COMPACTING) {
+      lease
+          .setOwner(Purposes.COMPACTING_CHECKPOINT_OWNER)
+          .setPurpose(LeasePurpose.COMPACTING_CHECKPOINT);
+    }
     return committer
         .apply(LogRecord.newBuilder().setOpenLease(lease).build())
         .thenApply(response -> response.getAccepted().getLeaseId());

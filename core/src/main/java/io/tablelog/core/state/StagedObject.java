@@ -4,7 +4,7 @@ import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.BatchKey;
 import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.format.Lease;
-import io.tablelog.core.format.LeaseHolder;
+import io.tablelog.core.format.LeasePurpose;
 import io.tablelog.storage.ObjectInfo;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -53,8 +53,7 @@ public record StagedObject(long leaseId, long incarnation, String key) {
   }
 
   public static boolean isStagingLease(Lease lease) {
-    return lease.getHolder().getKind() == LeaseHolder.Kind.DURABLE
-        && lease.getOwner().equals(LEASE_OWNER);
+    return Purposes.getPurpose(lease) == LeasePurpose.ICEBERG_STAGING;
   }
 
   /** Tables store these keys, so this derivation is fixed. */

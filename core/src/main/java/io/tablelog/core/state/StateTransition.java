@@ -271,7 +271,10 @@ public final class StateTransition {
   }
 
   private void openTypedLease(OpenTypedLease open) {
-    Lease.Builder lease = createLease(open.getLease()).setHolder(open.getHolder());
+    Lease.Builder lease =
+        createLease(open.getLease())
+            .setHolder(open.getHolder())
+            .setPurposeValue(open.getLease().getPurposeValue());
     Exports.pinExports(header, lease);
     putLease(lease);
   }

@@ -9,6 +9,7 @@ import io.tablelog.client.VersionUnavailableException;
 import io.tablelog.client.internal.session.TableSession;
 import io.tablelog.client.internal.support.Failures;
 import io.tablelog.core.catalog.DirectoryHead;
+import io.tablelog.core.format.EntryPurpose;
 import io.tablelog.core.lease.LeaseTarget;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.message.CommitRequest;
@@ -67,7 +68,11 @@ public record TableUndrop(
         .getCreationBuilder()
         .setDefinition(last.getDefinition())
         .setDroppedIncarnation(last.getIncarnation());
-    request.getRecordBuilder().getEntryBuilder().setUndrop(last.getUndrop());
+    request
+        .getRecordBuilder()
+        .getEntryBuilder()
+        .setUndrop(last.getUndrop())
+        .setPurpose(EntryPurpose.UNDROP);
     return request.build();
   }
 

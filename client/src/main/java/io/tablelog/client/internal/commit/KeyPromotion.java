@@ -6,6 +6,7 @@ import io.tablelog.client.AsyncTransaction;
 import io.tablelog.client.Committed;
 import io.tablelog.core.expression.Predicates;
 import io.tablelog.core.file.MarkerFiles;
+import io.tablelog.core.format.EntryPurpose;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
@@ -31,6 +32,7 @@ public final class KeyPromotion {
   public static CompletableFuture<Committed> commitChanges(
       AsyncTransaction transaction, List<SchemaChange> changes) {
     transaction.setOperation("alter");
+    transaction.setPurpose(EntryPurpose.CHECKED_ALTERATION);
     transaction.setSchemaChanges(changes, /* provesNotNull= */ true);
     List<String> names =
         listPromotedColumns(transaction.getSnapshot().getDefinition(), transaction.getDefinition())

@@ -25,6 +25,8 @@ import io.tablelog.core.file.RowCounts;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.EntryPurpose;
 import io.tablelog.core.format.FileSet;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.index.StagedFiles;
@@ -81,6 +83,7 @@ public final class PendingCommit {
   private boolean hasAddedVectorParts;
   private boolean hasUnnumberedRemoval;
   private String operation;
+  private @Nullable EntryPurpose purpose;
   private @Nullable DefinitionCheck definitionCheck;
   private @Nullable CompletableFuture<Void> release;
   private @Nullable Group group;
@@ -120,6 +123,11 @@ public final class PendingCommit {
   public synchronized void checkModifiable() {
     checkState(sent == null, "The commit has been sent, so it cannot be modified");
     checkState(release == null, "The commit is closed");
+  }
+
+  public synchronized void setPurpose(EntryPurpose purpose) {
+    checkModifiable();
+    this.purpose = purpose;
   }
 
   public synchronized void setOperation(String operation) {
@@ -433,6 +441,14 @@ public final class PendingCommit {
           .getRecordBuilder()
           .getEntryBuilder()
           .addAllMembers(Lists.transform(group.members(), GroupedBatch::toProto));
+    }
+    // The operation is the user's text, from which no purpose may be derived. That of a group
+    // follows from its members.
+    Entry.Builder labeled = request.getRecordBuilder().getEntryBuilder();
+    if (purpose != null) {
+      labeled.setPurpose(purpose);
+    } else if (group == null && labeled.getPurposeValue() == 0) {
+      labeled.setPurpose(EntryPurpose.GENERAL);
     }
     String label = operation;
     List<String> unknownPaths =

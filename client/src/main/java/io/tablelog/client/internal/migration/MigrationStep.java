@@ -18,6 +18,7 @@ import io.tablelog.client.internal.support.Failures;
 import io.tablelog.core.catalog.DirectoryHead;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.DataChange;
+import io.tablelog.core.format.EntryPurpose;
 import io.tablelog.core.format.MigrationSource;
 import io.tablelog.core.format.StreamPosition;
 import io.tablelog.core.lease.HeldLease;
@@ -208,6 +209,7 @@ public final class MigrationStep implements AutoCloseable {
    */
   public long commitFiles(MigrationSource source, List<DataFile> added, List<DataFile> removed) {
     commit.setOperation(source.getPhase() == MigrationSource.Phase.ADOPTED ? "adopt" : "migrate");
+    commit.setPurpose(EntryPurpose.MIGRATION_STEP);
     commit.removeFiles(removed);
     commit.addFiles(added);
     request

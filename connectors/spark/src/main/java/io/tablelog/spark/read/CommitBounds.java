@@ -97,7 +97,7 @@ final class CommitBounds {
   private boolean isRenamedAfter(long version) {
     return Iterables.any(
         table.readHistory(version, table.getSnapshot().getVersion()),
-        entry -> entry.kind() == HistoryEntry.Kind.ALTER && entry.operation().equals("rename"));
+        entry -> entry.purpose() == HistoryEntry.Purpose.RENAME);
   }
 
   private static Instant parseTimestamp(String text) {

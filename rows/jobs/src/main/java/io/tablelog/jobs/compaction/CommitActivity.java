@@ -28,10 +28,10 @@ final class CommitActivity {
     HistoryEntry entry = change.entry();
     if (entry.kind() != HistoryEntry.Kind.COMPACTION) {
       change.addedFiles().stream().map(DataFile::getPartition).distinct().forEach(writeCounts::add);
-      if (!entry.members().isEmpty() && !change.removedFiles().isEmpty()) {
+      if (entry.purpose() == HistoryEntry.Purpose.UPSERT && !change.removedFiles().isEmpty()) {
         sinceUpsert.reset().start();
       }
-    } else if (entry.operation().equals(CompactionPass.NEW_FILES_OPERATION)) {
+    } else if (entry.purpose() == HistoryEntry.Purpose.SHORT_COMPACTION) {
       shortCompactionVersion = entry.version();
       sinceShortCompaction.reset().start();
     }

@@ -8,6 +8,8 @@ import io.tablelog.core.expression.PartitionPredicates;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
+import io.tablelog.core.format.EntryPurpose;
+import io.tablelog.core.state.Purposes;
 import io.tablelog.parquet.copy.FileCopy;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
@@ -25,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Rewrites batches of groups, each in one transaction, and adds up the results. */
 final class CompactionPass {
-  /** The operation of the commits that include {@link NewFiles}. */
-  static final String NEW_FILES_OPERATION = "compact: new files";
 
   /** Such a declaration blocks all later files of its partitions. */
   private static final Duration NEW_FILES_LEASE_TIMEOUT = Duration.ofSeconds(10);
@@ -40,6 +40,7 @@ final class CompactionPass {
   private final List<RuntimeException> batchFailures = new ArrayList<>();
   private final Set<Partition> deferredPartitions = new HashSet<>();
   private String operation;
+  private EntryPurpose purpose = EntryPurpose.GENERAL;
   private @Nullable NewFiles newFiles;
   private CompactionResult result;
 
@@ -58,11 +59,12 @@ final class CompactionPass {
 
   /**
    * Makes the groups of later batches take {@code files} too. If {@code isFiltered}, the commits
-   * get an operation for which no other compactor enters standby.
+   * get a purpose for which no other compactor enters standby.
    */
   void includeNewFiles(NewFiles files, boolean isFiltered) {
     newFiles = files;
-    operation = isFiltered ? NEW_FILES_OPERATION + ", filtered" : NEW_FILES_OPERATION;
+    operation = Purposes.SHORT_COMPACTION_OPERATION + (isFiltered ? ", filtered" : "");
+    purpose = isFiltered ? EntryPurpose.GENERAL : EntryPurpose.SHORT_COMPACTION;
   }
 
   /** Copies and commits {@code plannedGroups}, and waits for any reservation. */
@@ -80,6 +82,7 @@ final class CompactionPass {
                 newFiles == null ? MAX_LEASE_TIMEOUT : NEW_FILES_LEASE_TIMEOUT));
     try {
       transaction.setOperation(operation);
+      transaction.getAsync().setPurpose(purpose);
       var commit = new CompactionCommit(transaction, table.getObjectStore(), fileStores, readTime);
       List<FileGroup> groups = claimGroups(transaction, plannedGroups);
       List<FileCopy> copies =

@@ -24,12 +24,10 @@ import java.util.stream.Stream;
  */
 record MigrationSplits(
     Table table, Snapshot head, Change change, RetentionCheck retention, LaterFields laterFields) {
-  private static final Set<String> OPERATIONS = Set.of("migrate", "adopt");
-
   /** Returns whether {@code entry} is a step, or the alteration that precedes one. */
   static boolean isMigrationStep(HistoryEntry entry) {
     return (entry.kind() == HistoryEntry.Kind.IMPORT || entry.kind() == HistoryEntry.Kind.ALTER)
-        && OPERATIONS.contains(entry.operation());
+        && entry.purpose() == HistoryEntry.Purpose.MIGRATION_STEP;
   }
 
   List<ChangeSplit> planSplits() {

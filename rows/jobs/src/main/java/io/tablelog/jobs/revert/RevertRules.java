@@ -72,7 +72,8 @@ final class RevertRules {
         dropped.map(Field::name).orElse(""));
     // An upsert never changes a key, so only its rows are known to fit among the current ones.
     if (current.findPrimaryKey().isPresent()
-        && !(current.findPrimaryKey().equals(original.findPrimaryKey()) && isUpsert(entry))) {
+        && !(current.findPrimaryKey().equals(original.findPrimaryKey())
+            && entry.purpose() == HistoryEntry.Purpose.UPSERT)) {
       throw createKeyError(entry.version());
     }
   }
@@ -88,12 +89,8 @@ final class RevertRules {
 
   /** The feed shows an undrop as the insertion of all rows, so its revert would delete them. */
   static boolean isUndrop(HistoryEntry entry) {
-    return entry.kind() == HistoryEntry.Kind.RESTORE && entry.operation().equals("undrop");
-  }
-
-  private static boolean isUpsert(HistoryEntry entry) {
-    return !entry.members().isEmpty()
-        && entry.members().stream().allMatch(member -> member.operation().equals("upsert"));
+    return entry.kind() == HistoryEntry.Kind.RESTORE
+        && entry.purpose() == HistoryEntry.Purpose.UNDROP;
   }
 
   /** A write that changes the schema is two entries in one log object. */
