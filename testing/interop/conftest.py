@@ -19,6 +19,7 @@ READER_NAMES = [
     "trino",
     "spark",
     "spark-planned",
+    "spark-declared",
     "pyiceberg",
     "polars",
     "polars-pyiceberg",

@@ -103,7 +103,7 @@ def start_trino(uri, log_directory):
 
 
 def start_spark(uri, log_directory):
-    """Defines four catalogs on `uri`, and "plain", which Tablelog does not serve."""
+    """Defines several catalogs on `uri`, and "plain", which Tablelog does not serve."""
     common = {
         "": "org.apache.iceberg.spark.SparkCatalog",
         ".cache-enabled": "false",
@@ -117,6 +117,9 @@ def start_spark(uri, log_directory):
         "planned": rest | {".scan-planning-mode": "server"},
         "format3": rest | {".uri": f"{uri}-v3"},
         "planned3": rest | {".uri": f"{uri}-v3", ".scan-planning-mode": "server"},
+        "declared": rest | {".header.X-Tablelog-Reader": "server-planning"},
+        "declared3": rest | {".uri": f"{uri}-v3", ".header.X-Tablelog-Reader": "server-planning"},
+        "shared": rest | {".header.X-Tablelog-Reader": "shared-deletes"},
         "plain": common | {".type": "hadoop", ".warehouse": log_directory / "plain"},
     }
     options = [
@@ -131,13 +134,15 @@ def start_spark(uri, log_directory):
     return Shell("Spark", os.environ.get("JAVA_HOME"), options, [], log_directory)
 
 
-def open_catalog(uri, plans_on_server=False):
+def open_catalog(uri, plans_on_server=False, declaration=None):
     properties = {
         "uri": uri,
         "s3.endpoint": os.environ["AWS_ENDPOINT_URL"],
         "s3.region": os.environ["AWS_REGION"],
         "rest-scan-planning-enabled": str(plans_on_server).lower(),
     }
+    if declaration:
+        properties["header.X-Tablelog-Reader"] = declaration
     return RestCatalog("tablelog", **properties)
 
 
@@ -167,6 +172,7 @@ def create_readers(uri, trino, spark):
         "trino": lambda table, condition: trino.run_sql(format_select(table, condition)),
         "spark": read_with_spark("manifests"),
         "spark-planned": read_with_spark("planned"),
+        "spark-declared": read_with_spark("declared"),
         "pyiceberg": read_with_pyiceberg(open_catalog(uri)),
         "polars": read_with_polars,
         "polars-pyiceberg": partial(read_with_polars, reader_override="pyiceberg"),

@@ -17,7 +17,11 @@ STREAM_COUNT, BATCH_COUNT, MERGE_COUNT = 2, 8, 4
 # The cases that fail in the reader: a pattern of test ids, the error's type, and the cause.
 READER_DEFECTS = [
     ("trino-imported_millis:", RuntimeError, "Trino refuses milliseconds with a time zone"),
-    ("spark(-planned)?-imported_unsigned:", RuntimeError, "Spark refuses unsigned integers"),
+    (
+        "spark(-planned|-declared)?-imported_unsigned:",
+        RuntimeError,
+        "Spark refuses unsigned integers",
+    ),
     (".*pyiceberg.*-nested:$", AssertionError, "pyiceberg returns a null list of structs as []"),
     (".*pyiceberg-widened_float:x", AssertionError, "pyiceberg rounds the literal to a float"),
     ("polars-imported", SchemaFieldNotFoundError, "Polars' own reader ignores the name mapping"),
@@ -100,8 +104,9 @@ def test_reads_are_current_versions_under_writes(warehouse, all_readers, keeps_i
                 reads.append((name, range(lowest_version, get_head_version() + 1), rows))
         return reads
 
-    # The two Spark readers share one shell.
-    groups = [[name] for name in all_readers if "spark" not in name] + [["spark", "spark-planned"]]
+    # The Spark readers share one shell.
+    groups = [[name] for name in all_readers if "spark" not in name]
+    groups.append([name for name in all_readers if "spark" in name])
     for read_rows in all_readers.values():
         warehouse.check_rows(read_rows(table, None), table)
     with ThreadPoolExecutor(16) as threads:

@@ -42,6 +42,9 @@ public final class TrinoShell {
       trino.installPlugin(new IcebergPlugin());
       trino.createCatalog("tablelog", "iceberg", createProperties(arguments[0]));
       trino.createCatalog("format3", "iceberg", createProperties(arguments[0] + "-v3"));
+      Map<String, String> declaring = new LinkedHashMap<>(createProperties(arguments[0]));
+      declaring.put("iceberg.rest-catalog.http-headers", "X-Tablelog-Reader: shared-deletes");
+      trino.createCatalog("shared", "iceberg", declaring);
       BufferedReader input =
           new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
       for (String sql = input.readLine(); sql != null; sql = input.readLine()) {

@@ -1,7 +1,5 @@
 package io.tablelog.iceberg;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -12,6 +10,7 @@ import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.state.BatchScopes;
 import io.tablelog.core.state.TableState;
 import io.tablelog.iceberg.deletes.SharedDeleteWriter;
 import io.tablelog.iceberg.deletes.VectorConverter;
@@ -161,12 +160,17 @@ public final class IcebergCatalog implements AutoCloseable {
         .getEngine(table.name())
         .readSnapshot(selector, context)
         .thenCompose(
-            selected ->
-                selected.getExists()
-                    ? table
-                        .checkFiles(selected.getVersion(), context)
-                        .thenApply(unused -> selected.getVersion())
-                    : completedFuture(selected.getVersion()));
+            selected -> {
+              if (!selected.getExists()) {
+                throw new ServiceException(
+                    ServiceException.Code.VERSION_UNAVAILABLE,
+                    "version=%d is not available; table %s did not exist then"
+                        .formatted(selected.getVersion(), table.name()));
+              }
+              return table
+                  .checkFiles(selected.getVersion(), context)
+                  .thenApply(unused -> selected.getVersion());
+            });
   }
 
   private CompletableFuture<LoadResponse> loadVersion(
@@ -183,11 +187,12 @@ public final class IcebergCatalog implements AutoCloseable {
   }
 
   private static void checkIncarnation(ExportedTable table, TableState head, long version) {
-    if (version < head.getHeader().getIncarnation()) {
+    long firstVersion = BatchScopes.getScope(head.getHeader()).getFirstIncarnation();
+    if (version < firstVersion) {
       throw new ServiceException(
           ServiceException.Code.VERSION_UNAVAILABLE,
           "version=%d is not available; table %s was created in version %d"
-              .formatted(version, table.name(), head.getHeader().getIncarnation()));
+              .formatted(version, table.name(), firstVersion));
     }
   }
 

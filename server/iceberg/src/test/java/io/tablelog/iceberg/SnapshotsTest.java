@@ -1,5 +1,6 @@
 package io.tablelog.iceberg;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +15,10 @@ import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Value;
+import io.tablelog.core.service.RequestContext;
+import io.tablelog.iceberg.export.ReaderProfile;
+import io.tablelog.iceberg.plan.PlannedTable;
+import io.tablelog.iceberg.plan.RequestBodies;
 import io.tablelog.storage.ObjectNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
@@ -31,6 +37,7 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.deletes.PositionDeleteIndex;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.SeekableInputStream;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -257,6 +264,45 @@ final class SnapshotsTest extends CatalogFixture {
     assertThat(loaded.snapshot(version)).isNotNull();
     assertThat(loaded.schema().findField("day").isOptional()).isTrue();
     assertThat(loaded.specs().values()).anyMatch(spec -> spec.isUnpartitioned());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsAVersionFromBeforeAReplacement(boolean plansOnServer) {
+    long version = appendFiles(0, 2, 1);
+    Map<String, Long> expectedFiles = listExpectedFiles();
+    loadTable(server);
+    try (var replacement =
+        client.beginReplace(TABLE, TableDefinition.parseText("name string, day string", "day"))) {
+      replacement.commitWithoutBatchId();
+    }
+    ReaderProfile reader = new ReaderProfile("", plansOnServer, false, false);
+
+    BaseTable earlier = startLoad(server, TABLE + ":v" + version, 2, reader, Duration.ZERO).join();
+
+    assertThat(earlier.schema().findType("day")).isEqualTo(Types.LongType.get());
+    if (plansOnServer) {
+      String request = "{\"snapshot-id\": %d, \"use-snapshot-schema\": %s}";
+      PlannedTable planned = new PlannedTable(serverEngines.getEngine(TABLE), TABLE, 0);
+      Function<Boolean, byte[]> planScan =
+          usesSnapshotSchema ->
+              server
+                  .createPlanner(2)
+                  .planScan(
+                      planned,
+                      request.formatted(version, usesSnapshotSchema).getBytes(UTF_8),
+                      reader,
+                      RequestContext.NONE)
+                  .join();
+      assertThat(RequestBodies.parseObject(planScan.apply(true)).findValuesAsText("file-path"))
+          .hasSameElementsAs(expectedFiles.keySet());
+      assertThatThrownBy(() -> planScan.apply(false)).hasMessageContaining("was replaced");
+    } else {
+      assertThat(planFiles(earlier.newScan())).isEqualTo(expectedFiles);
+    }
+    assertThatThrownBy(
+            () -> startLoad(server, TABLE + ":v" + (version + 1), 2, reader, Duration.ZERO).join())
+        .hasMessageContaining("is not available");
   }
 
   @Test

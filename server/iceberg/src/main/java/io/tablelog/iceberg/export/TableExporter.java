@@ -10,6 +10,7 @@ import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.RequestContext;
 import io.tablelog.core.service.ServiceException;
+import io.tablelog.core.state.BatchScopes;
 import io.tablelog.core.state.TableState;
 import io.tablelog.iceberg.metadata.ExportFiles;
 import io.tablelog.iceberg.metadata.LoadResponse;
@@ -82,7 +83,7 @@ public final class TableExporter {
         .thenCompose(ServedExport::response);
   }
 
-  /** Returns a table whose only snapshot is {@code version}, of the incarnation in {@code head}. */
+  /** Returns a table whose only snapshot is {@code version}, of the table in {@code head}. */
   public CompletableFuture<LoadResponse> loadVersion(
       TableState head, long version, RequestContext context) {
     return retryAfterExpiry(
@@ -136,7 +137,9 @@ public final class TableExporter {
   }
 
   private static void checkRetry(TableHeader head, long version, int attemptCount) {
-    long oldestVersion = Math.max(head.getIncarnation(), head.getRetention().getVersion());
+    long oldestVersion =
+        Math.max(
+            BatchScopes.getScope(head).getFirstIncarnation(), head.getRetention().getVersion());
     if (version < oldestVersion) {
       throw new ServiceException(
           ServiceException.Code.VERSION_UNAVAILABLE,
@@ -181,12 +184,14 @@ public final class TableExporter {
 
   private LoadResponse exportVersion(ServedExport served, long version) {
     ExportFiles output = table.createOutput(served.lease().getVersionKeyPrefix(version));
-    Export export =
-        new ExportBuilder(table, version, SnapshotHistory.EMPTY, output)
-            .mergeChanges(served.export());
+    TableHeader header = table.readHeader(version);
+    ExportBuilder builder = new ExportBuilder(table, version, SnapshotHistory.EMPTY, output);
+    // A replacement gives the field ids other meanings.
+    boolean isReplaced =
+        header.getIncarnation() != table.readHeader(served.export().getVersion()).getIncarnation();
+    Export export = isReplaced ? builder.exportAll() : builder.mergeChanges(served.export());
     LoadResponse response =
-        new MetadataEncoder(export.layout(), table.readHeader(version), export.history())
-            .writeReadOnlyTable(output);
+        new MetadataEncoder(export.layout(), header, export.history()).writeReadOnlyTable(output);
     CompletableFuture.allOf(served.response(), output.awaitWrites()).join();
     return response;
   }

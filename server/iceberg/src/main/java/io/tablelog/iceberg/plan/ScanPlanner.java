@@ -16,6 +16,7 @@ import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinitionCodec;
 import io.tablelog.core.service.RequestContext;
+import io.tablelog.core.state.BatchScopes;
 import io.tablelog.core.state.MigrationSources;
 import io.tablelog.iceberg.deletes.DeleteEntries;
 import io.tablelog.iceberg.deletes.VectorConverter;
@@ -202,8 +203,14 @@ public final class ScanPlanner {
     ScanRequest scan = page.scan();
     ReadRequest.Builder request = ReadRequest.newBuilder().setVersion(scan.getSnapshotId());
     CatalogNames.requireTable(engine.getName(), version.getExists() && head.getExists());
+    // Only a request by the snapshot's own schema may reach across a replacement.
+    long firstIncarnation =
+        scan.usesSnapshotSchema()
+            ? BatchScopes.getScope(head.getIncarnation(), page.head().getHeader())
+                .getFirstIncarnation()
+            : head.getIncarnation();
     checkArgument(
-        version.getIncarnation() == head.getIncarnation(),
+        version.getIncarnation() >= firstIncarnation,
         "Table %s was replaced after snapshot-id=%s; load it again",
         engine.getName(),
         version.getVersion());
