@@ -237,6 +237,8 @@ class Machine:
         output = self.arguments.output
         (output / "machine.json").write_text(json.dumps({"host": self.arguments.host, "role": self.role, "core_count": os.cpu_count()}))
         try:
+            # The launcher's first call creates its class data archive, which all machines can do at once.
+            subprocess.run([self.archive / "bin/tablelog", "--version"], stdout=subprocess.DEVNULL, check=True)
             self.wait_for_dependencies()
             self.start_process()
             threading.Thread(target=resources.record_resources, args=(output / "resources.jsonl", lambda: self.process.pid), daemon=True).start()

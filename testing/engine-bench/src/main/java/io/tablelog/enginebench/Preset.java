@@ -9,12 +9,12 @@ import picocli.CommandLine.PropertiesDefaultProvider;
 /** A named load. It replaces the defaults of options, so the command line overrides it. */
 enum Preset {
   STANDARD(""),
-  UPSERTS("writers=0 upserters=300 streams-only=true"),
-  MIXED("upserters=300"),
+  UPSERTS("writers=0 upserters=300 streams-only=true iceberg-format=3"),
+  MIXED("upserters=300 iceberg-format=3"),
   TARGET_READS("jobs=type_2_merge,incremental_merge,insert_missing"),
   FULL(
       """
-      cold-files=5000000 upserters=300 upsert-processes=3 merge-interval=180
+      cold-files=5000000 upserters=300 upsert-processes=3 merge-interval=180 iceberg-format=3
       jobs=%sstream_merge,delete
       """
           .formatted("merge,".repeat(20))),
@@ -25,7 +25,7 @@ enum Preset {
       writers=1800 append-rows=2500 append-keys=3000000
       upserters=200 upsert-rows=2500 upsert-processes=3
       jobs=%sstream_merge,delete merge-interval=180
-      plans-per-second=1000 other-tables=10000 active-tables=300
+      plans-per-second=1000 iceberg-format=3 other-tables=10000 active-tables=300
       table-servers=3 profile=s3-throttled
       """
           .formatted("merge,".repeat(20))),

@@ -69,6 +69,9 @@ public record IcebergPlans(
     Map<String, String> properties = new HashMap<>(deployment.getIcebergFileIoProperties());
     properties.put("uri", endpoint);
     properties.put("scan-planning-mode", mode.name().toLowerCase(Locale.ROOT));
+    if (mode == PlanMode.SERVER) {
+      properties.put("header.X-Tablelog-Reader", "server-planning");
+    }
     // One catalog stands for many dashboards, so its connection pool must not queue them.
     properties.put("rest.client.max-connections", String.valueOf(THREAD_COUNT));
     properties.put("rest.client.connections-per-route", String.valueOf(THREAD_COUNT));

@@ -26,6 +26,9 @@ final class ChangeBatches {
       List<List<Object>> rows,
       BatchId batch) {
     ChangeBatchBuilder changes = ChangeBatch.builder(table.getDefinition());
+    if (shape.hasPartialUpserts() && shape.hasSequenceColumn()) {
+      changes.allowIgnoredChanges();
+    }
     for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
       SourceRow.Change change = sources.get(rowIndex).change();
       Map<String, Object> row = new HashMap<>();
