@@ -99,7 +99,8 @@ public final class RowRemover implements Serializable {
     if (!plan.addsPositions() || replacements.isEmpty() || createsDeleteFile(removal)) {
       return null;
     }
-    DeletionVector.Part newest = Iterables.getLast(replacements.get(0).listVectorParts());
+    List<DeletionVector.Part> parts = replacements.get(0).listVectorParts();
+    DeletionVector.Part newest = parts.get(parts.size() - 1);
     return newest.cardinality() == removal.positions().getLongCardinality() ? newest : null;
   }
 
