@@ -9,6 +9,7 @@ import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.Partition;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.EntryPurpose;
 import io.tablelog.core.format.ExportSegment;
 import io.tablelog.core.format.ExportSnapshot;
 import io.tablelog.core.format.MisreadFile;
@@ -16,6 +17,7 @@ import io.tablelog.core.format.TableHeader;
 import io.tablelog.core.schema.StatisticsPolicy;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.state.MigrationSources;
+import io.tablelog.core.state.Purposes;
 import io.tablelog.iceberg.metadata.ExportFiles;
 import io.tablelog.iceberg.metadata.IcebergLayout;
 import io.tablelog.iceberg.metadata.ManifestEncoder;
@@ -166,7 +168,9 @@ final class ExportBuilder {
     // Beside a sequencer, a listing would delay every load, and rarely find a delete file.
     if (entries.stream()
             .noneMatch(
-                entry -> entry.getMembersCount() > 0 && entry.getData().getReplacedFileCount() > 0)
+                entry ->
+                    Purposes.getPurpose(entry) == EntryPurpose.UPSERT
+                        && entry.getData().getReplacedFileCount() > 0)
         || recentFiles.size() > MAX_UNLISTED_FILE_COUNT) {
       convertNewVectors(recentFiles);
     }

@@ -4,6 +4,8 @@ import com.google.common.collect.Streams;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.EntryPurpose;
+import io.tablelog.core.state.Purposes;
 import io.tablelog.iceberg.metadata.IcebergLayout;
 import java.util.List;
 
@@ -52,7 +54,7 @@ final class LargeCommits {
       return true;
     }
     // A sequencer's groups follow each other faster than publications can.
-    if (entry.getMembersCount() > 0) {
+    if (Purposes.getPurpose(entry) == EntryPurpose.UPSERT) {
       return false;
     }
     if (change.getReplacedFileCount() > MAX_VECTOR_COUNT

@@ -1,7 +1,9 @@
 package io.tablelog.iceberg.export;
 
 import io.tablelog.core.format.Entry;
+import io.tablelog.core.format.EntryPurpose;
 import io.tablelog.core.format.TableHeader;
+import io.tablelog.core.state.Purposes;
 import io.tablelog.iceberg.metadata.ExportFiles;
 import io.tablelog.iceberg.metadata.SnapshotHistory;
 import java.util.ArrayList;
@@ -29,7 +31,7 @@ record VersionSteps(ExportedTable table, ExportFiles output) {
         && ExportedTable.countChangedFiles(entries) <= MAX_FILE_COUNT
         && entries.stream()
                 .limit(Math.max(0, entries.size() - 1))
-                .filter(entry -> entry.getMembersCount() > 0)
+                .filter(entry -> Purposes.getPurpose(entry) == EntryPurpose.UPSERT)
                 .mapToLong(entry -> entry.getData().getReplacedFileCount())
                 .sum()
             <= MAX_UPSERTED_VECTOR_COUNT;

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tablelog.core.engine.EnginePool;
 import io.tablelog.core.format.Lease;
 import io.tablelog.core.format.LeaseHolder;
+import io.tablelog.core.format.LeasePurpose;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.OpenLease;
 import io.tablelog.core.format.RenewLease;
@@ -84,6 +85,7 @@ final class StagingLeases {
     OpenLease.Builder lease =
         OpenLease.newBuilder()
             .setOwner(StagedObject.LEASE_OWNER)
+            .setPurpose(LeasePurpose.ICEBERG_STAGING)
             .setIncarnation(opening.incarnation())
             .setTimeoutMs(TIMEOUT.toMillis());
     return pool.submitCommit(
