@@ -27,17 +27,19 @@ import org.slf4j.LoggerFactory;
 public final class CommitDriver {
   private static final Logger LOG = LoggerFactory.getLogger(CommitDriver.class);
 
-  /** A waiter with at most this many locks before it keeps catching up. */
-  private static final int MAX_CATCH_UP_POSITION = 2;
-
-  /** It runs a round after this time, its last round's, or a quarter of its wait near the head. */
+  /** A waiter's result is outdated after this time, its last round's, or a quarter of its wait. */
   private static final Duration MIN_CATCH_UP_INTERVAL = Duration.ofMillis(500);
 
-  /** A waiter that is further back pauses this long for each lock that makes it so. */
+  /** A waiter pauses this long between two requests for each further lock before it. */
   private static final Duration PAUSE_PER_POSITION = Duration.ofMillis(50);
 
-  /** After this many conflicts, or large backlogs, the job stops hoping for a quiet moment. */
+  private static final Duration MAX_PAUSE = Duration.ofMillis(300);
+
+  /** After this many conflicts, the job makes no further attempt without a lock. */
   private static final int MAX_OPTIMISTIC_COUNT = 2;
+
+  /** A small job needs a bulk phase once large commits have outdated this many of its rounds. */
+  private static final int MAX_LARGE_BACKLOG_COUNT = 3;
 
   /** After this many rounds that did not shrink, even a large backlog gets an exclusive phase. */
   private static final int MAX_UNSHRUNK_ROUND_COUNT = 4;
@@ -71,8 +73,12 @@ public final class CommitDriver {
   private boolean hasBulkPhase;
   private boolean isContended;
   private boolean isVerified;
+  private boolean hasRunSmallRound;
   private long lastRoundEndNanos;
   private long nearHeadSinceNanos;
+
+  /** The job's position in the queue at its last round, or at the start of its wait. */
+  private int roundPosition;
 
   /**
    * Creates a driver for a job whose predicate {@code lock} has.
@@ -172,7 +178,10 @@ public final class CommitDriver {
     long startNanos = scheduler.getNanoTime();
     return callJob(job::advanceReadVersion)
         .thenCompose(
-            backlog -> runRound(backlog, startNanos).thenApply(unused -> chooseStep(backlog)));
+            backlog -> {
+              largeBacklogCount += backlog == RoundSize.LARGE ? 1 : 0;
+              return runRound(backlog, startNanos).thenApply(unused -> chooseStep(backlog));
+            });
   }
 
   /** Chooses what follows a round outside an exclusive phase. */
@@ -190,7 +199,7 @@ public final class CommitDriver {
       return Step.CATCH_UP;
     }
     boolean mayFit = rounds.mayFitIn(policy.maxExclusive());
-    needsBulkPhase |= largeBacklogCount >= MAX_OPTIMISTIC_COUNT || !mayFit;
+    needsBulkPhase |= largeBacklogCount >= MAX_LARGE_BACKLOG_COUNT || !mayFit;
     if (!mayCommit()) {
       return Step.ENQUEUE;
     } else if (!mayFit) {
@@ -201,10 +210,19 @@ public final class CommitDriver {
         }
       }
       return Step.ENQUEUE;
-    } else if (backlog == RoundSize.LARGE ? !isOutOfOptions() : !rounds.hasConverged()) {
+    } else if (!isReadyAfter(backlog)) {
       return Step.ENQUEUE;
     }
     return isVerified ? Step.EXCLUDE : Step.ATTEMPT;
+  }
+
+  /** A large job's first small round may load its source, which no other writer should wait for. */
+  private boolean isReadyAfter(RoundSize backlog) {
+    if (backlog != RoundSize.LARGE) {
+      return rounds.hasConverged();
+    }
+    return isOutOfOptions()
+        || (rounds.isLastShort() && (hasRunSmallRound || policy.size() == Size.SMALL));
   }
 
   private CompletableFuture<Step> awaitBulkPhase() {
@@ -216,6 +234,7 @@ public final class CommitDriver {
               }
               if (needsBulkPhase && !hasBulkPhase) {
                 hasBulkPhase = true;
+                roundPosition = 0;
                 rounds.restartCount();
               }
               nearHeadSinceNanos = scheduler.getNanoTime();
@@ -243,22 +262,28 @@ public final class CommitDriver {
                 });
   }
 
-  /** A waiter that ran no rounds would absorb its whole backlog while all others wait for it. */
+  /**
+   * A waiter that ran no rounds would absorb its whole backlog while all others wait for it. One
+   * that followed every commit would take the processors of the job at the head. So it runs a round
+   * each time that its position has halved, and keeps running them when it is next.
+   */
   private CompletableFuture<Step> keepWaiting(LockResponse response, Step nextStep) {
     isContended = true;
     hasBulkPhase &= response.getState() != State.QUEUED;
-    int distance = response.getPosition() - MAX_CATCH_UP_POSITION;
-    if (distance > 0) {
-      return scheduler
-          .completeAfter(PAUSE_PER_POSITION.multipliedBy(distance))
-          .thenApply(
-              unused -> {
-                nearHeadSinceNanos = scheduler.getNanoTime();
-                return nextStep;
-              });
-    } else if (!isCatchUpDue()) {
-      return completedFuture(nextStep);
+    int position = response.getPosition();
+    roundPosition = Math.max(roundPosition, position);
+    if (position > 1) {
+      nearHeadSinceNanos = scheduler.getNanoTime();
     }
+    if (!isCatchUpDue() || (position > 1 && 2 * position > roundPosition)) {
+      return position <= 1
+          ? completedFuture(nextStep)
+          : scheduler
+              .completeAfter(
+                  Comparators.min(MAX_PAUSE, PAUSE_PER_POSITION.multipliedBy(position - 1L)))
+              .thenApply(unused -> nextStep);
+    }
+    roundPosition = position;
     long startNanos = scheduler.getNanoTime();
     return callJob(job::advanceReadVersion)
         .thenCompose(backlog -> runRound(backlog, startNanos))
@@ -277,6 +302,7 @@ public final class CommitDriver {
         .thenCompose(
             backlog -> {
               if (backlog == RoundSize.LARGE && !isForced) {
+                largeBacklogCount++;
                 return lock.sendRequest(describeLock(Action.ENQUEUE))
                     .thenCompose(unused -> runRound(backlog, startNanos))
                     .thenApply(unused -> chooseStep(backlog));
@@ -294,8 +320,8 @@ public final class CommitDriver {
 
   private CompletableFuture<Void> runRound(RoundSize backlog, long startNanos) {
     isContended |= backlog != RoundSize.EMPTY;
+    hasRunSmallRound |= backlog == RoundSize.SMALL;
     if (backlog == RoundSize.LARGE) {
-      largeBacklogCount++;
       isVerified = policy.size() != Size.HUGE;
     }
     CompletableFuture<Void> round =

@@ -39,14 +39,17 @@ final class RoundHistory {
     return unshrunkCount;
   }
 
+  boolean isLastShort() {
+    return lastDuration.compareTo(SHORT_ROUND) <= 0;
+  }
+
   boolean isConvergingSlowly() {
     return unshrunkCount == 0 && lastDuration.compareTo(LONG_ROUND) > 0;
   }
 
   /** A long exclusive phase costs more than one more round, which may show that noise misled. */
   boolean hasConverged() {
-    return lastDuration.compareTo(SHORT_ROUND) <= 0
-        || unshrunkCount >= (lastDuration.compareTo(LONG_ROUND) <= 0 ? 1 : 2);
+    return isLastShort() || unshrunkCount >= (lastDuration.compareTo(LONG_ROUND) <= 0 ? 1 : 2);
   }
 
   /** Prefetching and hedged requests make a round in an exclusive phase somewhat faster. */

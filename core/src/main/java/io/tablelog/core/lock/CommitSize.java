@@ -4,7 +4,8 @@ import io.tablelog.core.file.DataFile;
 
 /** Classifies a commit by the work that it causes for a job that must catch up with it. */
 public final class CommitSize {
-  private static final int MAX_SMALL_FILE_COUNT = 64;
+  private static final int MAX_SMALL_FILE_COUNT = 256;
+  private static final long MAX_SMALL_ROW_COUNT = 4096;
   private static final long MAX_SMALL_BYTE_COUNT = 32 << 20;
 
   private CommitSize() {}
@@ -24,10 +25,16 @@ public final class CommitSize {
       return true;
     }
     long newByteCount = 0;
+    long newRowCount = 0;
     for (DataFile file : addedFiles) {
-      // Outside a compaction, a file with a vector is a live file that is described again.
-      newByteCount += isCompaction || file.findDeletionVector().isEmpty() ? file.getByteCount() : 0;
-      if (newByteCount > MAX_SMALL_BYTE_COUNT) {
+      if (isCompaction) {
+        newByteCount += file.getByteCount();
+      } else if (file.findDeletionVector().isEmpty()) {
+        // A file with a vector is a live one that is described again.
+        newByteCount += file.getByteCount();
+        newRowCount += file.getPhysicalRowCount();
+      }
+      if (newByteCount > MAX_SMALL_BYTE_COUNT || newRowCount > MAX_SMALL_ROW_COUNT) {
         return true;
       }
     }

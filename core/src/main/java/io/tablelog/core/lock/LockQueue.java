@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LockQueue {
   /** A job far from the head needs no exact position. */
-  private static final int MAX_POSITION = 8;
+  private static final int MAX_POSITION = 64;
 
   /** A job passes only those that are this many times as long as the shortest of its class. */
   private static final int WORK_CLASS_RATIO = 4;

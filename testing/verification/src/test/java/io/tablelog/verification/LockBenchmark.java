@@ -13,7 +13,8 @@ import java.util.stream.Stream;
 
 /**
  * Times 200 statements, alone and twenty at once, in virtual time with the latencies of S3
- * Standard. Arguments: a seed, the number of servers, and conflicting appends per second.
+ * Standard. Arguments: a seed, the number of servers, conflicting appends per second, and the
+ * milliseconds that a round computes.
  */
 public final class LockBenchmark {
   private static final int STATEMENT_COUNT = 200;
@@ -27,12 +28,14 @@ public final class LockBenchmark {
     int[] numbers = Stream.of(arguments).mapToInt(Integer::parseInt).toArray();
     for (int concurrency : List.of(1, 20)) {
       for (Size size : List.of(Size.SMALL, Size.LARGE)) {
-        runStatements(createCluster(numbers[0], numbers[1]), size, concurrency, numbers[2]);
+        runStatements(
+            createCluster(numbers[0], numbers[1]), size, concurrency, numbers[2], numbers[3]);
       }
     }
   }
 
-  private static void runStatements(Cluster cluster, Size size, int concurrency, int appendRate) {
+  private static void runStatements(
+      Cluster cluster, Size size, int concurrency, int appendRate, int redoMs) {
     LockWorkload workload = new LockWorkload(cluster);
     workload.startAppends(READ_TAGS, appendRate);
     workload.startAppends(OTHER_TAGS, appendRate / 3);
@@ -40,7 +43,8 @@ public final class LockBenchmark {
     cluster.loop.advanceTime(Duration.ofMinutes(3));
     String baseline = formatTimes(workload.appendTimes.get(READ_TAGS));
     workload.appendTimes.clear();
-    JobShape shape = new JobShape(READ_TAGS, size, Duration.ofSeconds(1), Duration.ofMillis(10));
+    JobShape shape =
+        new JobShape(READ_TAGS, size, Duration.ofSeconds(1), Duration.ofMillis(redoMs));
     List<Duration> groupTimes = new ArrayList<>();
     for (int count = 0; count < STATEMENT_COUNT; count += concurrency) {
       long startNanos = cluster.loop.getNanoTime();

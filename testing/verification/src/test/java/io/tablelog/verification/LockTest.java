@@ -223,7 +223,7 @@ class LockTest extends ScenarioTest {
       cluster.startServer("server");
     }
     CheckedTable writer = openTable();
-    for (int count = 0; count < 65; count++) {
+    for (int count = 0; count < 257; count++) {
       loop.awaitResult(writer.appendRows(createBatchId(), List.of(new Row(5, "a", 0))));
     }
     AsyncTransaction holder = beginReader(openTable(), RowFilter.ALL);

@@ -28,7 +28,8 @@ final class LockWorkload {
   /**
    * A job that reads and extends the partitions {@code tags}.
    *
-   * @param redoTime the computation of each round. One over a large commit takes five times that.
+   * @param redoTime the computation of each round. Each large commit in its backlog adds four times
+   *     that.
    */
   record JobShape(List<String> tags, Size size, Duration firstRoundTime, Duration redoTime) {}
 
@@ -195,13 +196,13 @@ final class LockWorkload {
                 changes = advanced;
                 return changes.isEmpty()
                     ? RoundSize.EMPTY
-                    : hasLargeCommit() ? RoundSize.LARGE : RoundSize.SMALL;
+                    : countLargeCommits() > 0 ? RoundSize.LARGE : RoundSize.SMALL;
               });
     }
 
     @Override
     public CompletableFuture<Void> runRound() {
-      Duration redoTime = shape.redoTime().multipliedBy(hasLargeCommit() ? 5 : 1);
+      Duration redoTime = shape.redoTime().multipliedBy(1 + 4 * countLargeCommits());
       return Futures.collectResults(
               changes.stream()
                   .flatMap(change -> change.addedFiles().stream())
@@ -229,10 +230,12 @@ final class LockWorkload {
     }
 
     /** A group redoes only its own keys. */
-    private boolean hasLargeCommit() {
-      return shape.size() != Size.GROUP
-          && changes.stream()
-              .anyMatch(change -> change.entry().operation().equals(LARGE_OPERATION));
+    private long countLargeCommits() {
+      return shape.size() == Size.GROUP
+          ? 0
+          : changes.stream()
+              .filter(change -> change.entry().operation().equals(LARGE_OPERATION))
+              .count();
     }
 
     @CanIgnoreReturnValue
