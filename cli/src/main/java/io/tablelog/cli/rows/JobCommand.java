@@ -1,6 +1,7 @@
 package io.tablelog.cli.rows;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.tablelog.cli.framework.Quantities;
 import io.tablelog.cli.table.BatchOptions;
 import io.tablelog.cli.table.RowCountsView;
 import io.tablelog.client.BatchId;
@@ -87,9 +88,11 @@ abstract class JobCommand extends EngineCommand {
     return result.removed().fileCount() == 0
             && counts.equals(RowCounts.ofInserts(result.added().rowCount()))
         ? ": added " + formatTotals(result.added())
-        : ": inserted %s, updated %s and deleted %s rows"
+        : ": %s inserted, %s updated, %s deleted"
             .formatted(
-                counts.insertedRowCount(), counts.updatedRowCount(), counts.deletedRowCount());
+                Quantities.formatCount(counts.insertedRowCount(), "row"),
+                counts.updatedRowCount(),
+                counts.deletedRowCount());
   }
 
   private record ResultView(

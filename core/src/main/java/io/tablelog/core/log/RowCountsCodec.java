@@ -35,7 +35,7 @@ public final class RowCountsCodec {
         : Optional.empty();
   }
 
-  /** Returns empty if the entry removes rows, and its writer has not counted them. */
+  /** Returns empty if the entry may remove or ignore rows, and its writer has not counted them. */
   public static Optional<RowCounts> findCounts(Entry entry) {
     DataChange change = entry.getData();
     if (entry.hasRowCounts()) {
@@ -47,6 +47,11 @@ public final class RowCountsCodec {
               member ->
                   findCounts(member).orElse(RowCounts.ofInserts(member.getAppendedRowCount())))
           .reduce(RowCounts::addCounts);
+    }
+    // The change batches of earlier releases may have ignored changes.
+    if (entry.getMembersCount() > 0
+        && entry.getMembersList().stream().allMatch(member -> member.getAppendedRowCount() == 0)) {
+      return Optional.empty();
     }
     if (change.getKind() == DataChange.Kind.COMPACTION) {
       return Optional.of(RowCounts.ZERO);

@@ -53,6 +53,8 @@ final class StatementMarkerTest extends WarehouseTest {
   @Test
   void marksTheRowsOfManyTasks() {
     int rowCount = 600_000;
+    deleteKey(1, rowCount);
+    deleteKey(rowCount - 1, rowCount);
     engine
         .appendRows(
             table,
@@ -68,6 +70,7 @@ final class StatementMarkerTest extends WarehouseTest {
         .isEqualTo(rowCount - 1);
     assertThat(IntStream.of(1, 2, 3, 4, rowCount - 1).filter(id -> upsertRow(id, id - 1)))
         .isEmpty();
+    assertThat(IntStream.of(1, rowCount - 1).filter(id -> upsertRow(id, id))).hasSize(2);
   }
 
   @Test

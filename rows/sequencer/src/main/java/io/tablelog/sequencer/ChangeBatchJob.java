@@ -12,6 +12,7 @@ import io.tablelog.parquet.write.WriterOptions;
 import io.tablelog.sequencer.index.IndexMemory;
 import io.tablelog.sequencer.index.KeyIndex;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -54,8 +55,8 @@ public final class ChangeBatchJob extends TableJob {
     GroupedBatch member =
         GroupedBatch.of(batch == null ? KeyedTable.generateBatchId() : batch, operation);
     if (ownWriterOptions == null) {
-      return BatchGroups.awaitCommit(
-          ChangeBatchRouter.submitBatch(table, environment, changes, member));
+      return awaitResult(
+          member, ChangeBatchRouter.submitBatch(table, environment, changes, member));
     }
     try (FileStores fileStores = new FileStores(environment);
         Sequencer sequencer =
@@ -64,8 +65,13 @@ public final class ChangeBatchJob extends TableJob {
                 fileStores,
                 ownWriterOptions,
                 new KeyIndex(table, fileStores, IndexMemory.SHARED))) {
-      return BatchGroups.awaitCommit(
-          ChangeBatchRouter.submitBatch(table, sequencer, changes, member));
+      return awaitResult(member, ChangeBatchRouter.submitBatch(table, sequencer, changes, member));
     }
+  }
+
+  private JobResult awaitResult(GroupedBatch member, CompletableFuture<JobResult> outcome) {
+    return BatchGroups.awaitCommit(
+        outcome.thenCompose(
+            result -> IgnoredChanges.completeCounts(table, member.getBatch(), result)));
   }
 }

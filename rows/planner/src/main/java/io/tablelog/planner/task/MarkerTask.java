@@ -36,7 +36,10 @@ public record MarkerTask(List<DeletedRows> inputs) implements Serializable {
   private static final long NULL_SEQUENCE = Long.MIN_VALUE;
 
   /** The keys that a search for replaced markers holds in memory at a time. */
-  private static final int MAX_SEARCHED_KEY_COUNT = 1 << 19;
+  private static final int MAX_SEARCHED_KEY_COUNT = 1 << 21;
+
+  /** A purge holds the markers of one file in memory. */
+  private static final int MAX_FILE_ROW_COUNT = 1 << 20;
 
   private static final int FILE_WEIGHT = 64 << 10;
   private static final int ROW_WEIGHT = 32;
@@ -79,7 +82,10 @@ public record MarkerTask(List<DeletedRows> inputs) implements Serializable {
             plan.definition(),
             plan.getStore(),
             plan.allocator(),
-            plan.engine().getWriterOptions().withLineage(false))) {
+            plan.engine()
+                .getWriterOptions()
+                .withLineage(false)
+                .withMaxRowCount(MAX_FILE_ROW_COUNT))) {
       readRows(
           plan,
           (keys, rowIndex, sequence) -> {
@@ -172,7 +178,7 @@ public record MarkerTask(List<DeletedRows> inputs) implements Serializable {
     private final TableReader reader;
     private final List<DataFile> markerFiles;
     private final KeyDigests hasher;
-    private final Map<Long, Long> sequencesByDigest = new HashMap<>();
+    private LowestSequences sequencesByDigest = new LowestSequences();
     private KeyBounds bounds;
 
     MarkerSearch(TableReader reader, List<DataFile> markerFiles) {
@@ -183,11 +189,11 @@ public record MarkerTask(List<DeletedRows> inputs) implements Serializable {
     }
 
     void addRow(RowBatch keys, int rowIndex, long sequence) {
-      if (sequencesByDigest.size() == MAX_SEARCHED_KEY_COUNT) {
+      if (sequencesByDigest.getSize() == MAX_SEARCHED_KEY_COUNT) {
         searchFiles();
       }
       bounds.addRow(keys, rowIndex, sequence);
-      sequencesByDigest.merge(hasher.computeDigest(keys, rowIndex), sequence, Math::min);
+      sequencesByDigest.addSequence(hasher.computeDigest(keys, rowIndex), sequence);
     }
 
     void searchFiles() {
@@ -200,13 +206,13 @@ public record MarkerTask(List<DeletedRows> inputs) implements Serializable {
               .toList(),
           filter,
           (file, position, digest, sequence) -> {
-            if (sequence > sequencesByDigest.getOrDefault(digest, Long.MAX_VALUE)) {
+            if (sequence > sequencesByDigest.getSequence(digest)) {
               positionsByPath
                   .computeIfAbsent(file.getPhysicalPath(), unused -> new RoaringBitmap())
                   .add(position);
             }
           });
-      sequencesByDigest.clear();
+      sequencesByDigest = new LowestSequences();
       bounds = new KeyBounds(reader.getDefinition());
     }
   }
