@@ -44,6 +44,22 @@ The sequencer reads it without I/O. A worker of 0.2.1 lets it expire, which give
 
 A backfill's remedy is a table property, which all interfaces can set. The writer's `allow-ignored-changes` does not apply: an insert below the bound may be a valid new key, and ignoring it would lose the row.
 
+## What a statement's markers cost
+
+Successive `delete` commands on 5 million rows in 8 partitions, in a directory. Three alternating runs on 4 cores of a busy host; the figures are processor seconds with the JVM's start. 0.2.1 writes no markers.
+
+| Condition | Deleted rows | Stored markers | 0.2.1 | With markers |
+|---|---|---|---|---|
+| `id = 77` | 1 | 0 | 1.9 to 2.3 | 2.3 to 2.4 |
+| `part = 3` | 625,000 | 1 | 1.9 to 2.0 | 3.8 to 4.3 |
+| `id % 2 = 0` | 2,500,000 | 625,000 | 2.8 | 9.4 to 10.9 |
+| `id = 4001` | 1 | 3,125,000 | 2.2 to 2.5 | 2.6 to 3.1 |
+| `tag = 't5'` | 19,000 | 3,125,000 | 2.7 to 3.0 | 4.4 to 5.2 |
+
+Each task reads the overlapping markers once for every 2 million rows that it deletes. So deleting hundreds of millions of scattered keys from a table with as many markers is slow; that would need a shuffle by key.
+
+The reproduction of the purge beside a column `_row_id` upserts without that column, which is now refused. A copy that passes `--allow-ignored-changes` gives the right result.
+
 ## Other features
 
 | Feature | A statement's markers | The bound file | Sequence groups | Row counts |

@@ -22,6 +22,7 @@ import io.tablelog.client.TableDroppedException;
 import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.runtime.SystemScheduler;
+import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.state.LeaseHolders;
 import io.tablelog.protocol.BatchConnection;
 import io.tablelog.protocol.BatchRequest;
@@ -196,6 +197,28 @@ class SequencingTest extends SequencingFixture {
     assertThat(commit.join())
         .isEqualTo(
             new Committed(table.findBatch(BatchId.of("a", 0)).orElseThrow().version(), false));
+  }
+
+  @Test
+  void reportsTheIgnoredChangesOfACommitWhoseResponseWasLost() throws Exception {
+    List<Node> nodes = startNodes(2);
+    Node first = nodes.get(0);
+    TableDefinition definition =
+        TableDefinition.parseText("id int, seen int").withPrimaryKey(List.of("id"), "seen");
+    Table table = openClient(nodes).createTable(TABLE, definition);
+    ChangeBatch changes =
+        ChangeBatch.builder(definition)
+            .addUpsert(Map.of("id", 1, "seen", 2))
+            .addUpsert(Map.of("id", 1, "seen", 1))
+            .build();
+    CompletableFuture<Committed> commit =
+        first.stallAtUpload(
+            () -> KeyedTable.of(table).commitBatchAsync(changes, BatchId.of("a", 0), null));
+
+    first.sequencerProxy.pauseTraffic();
+    first.resumeUploads();
+
+    assertThat(commit.join().ignoredRowCount()).isOne();
   }
 
   @Test

@@ -241,7 +241,9 @@ final class CommittingSink extends TablelogSink
     JobInput input = new JobInput(results.getTransformation());
     ChangeOperator.restoreParallelism(input);
     ChangeOperator.markOnlyOperator(input);
-    if (settings.upserts() && settings.hasSequenceColumn()) {
+    if (settings.upserts()
+        && (settings.hasSequenceColumn()
+            || !settings.definition().describeSequenceGroups().isEmpty())) {
       SubmissionChecks.checkSequenceColumn(input, settings);
     } else if (settings.upserts() && receivesBatches) {
       ChangeOperator.inspectSqlPlan(input, results.getExecutionEnvironment());

@@ -141,7 +141,8 @@ public abstract class TablelogSink implements Sink<Row> {
     /**
      * Sets whether the changelog of a Tablelog table may be upserted into a table with a sequence
      * column. That table ignores a change that lowers a key's sequence value, as a restore of the
-     * source does, so it is not a copy.
+     * source does, so it is not a copy. This also lets an upsert omit some of the columns that a
+     * sequence column orders.
      */
     public Builder setAllowIgnoredChanges(boolean allowed) {
       allowsIgnoredChanges = allowed;

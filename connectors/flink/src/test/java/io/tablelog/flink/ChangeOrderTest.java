@@ -107,6 +107,31 @@ class ChangeOrderTest extends KeyedTableFixture {
     assertThat(readRows(mirror)).containsExactly("[1, 20]");
   }
 
+  @Test
+  void ordersPartialUpsertsOnlyByAGroupOrAfterADeclaration() throws Exception {
+    Table users =
+        catalog.createTable(
+            "users",
+            TableDefinition.parseText(
+                    "id bigint, name string, seen bigint, tag string, tagged bigint")
+                .withPrimaryKey(List.of("id"), "seen")
+                .withSequenceGroup("tagged", List.of("tag")));
+    upsertRow(users, Map.of("id", 1, "name", "Ann", "seen", 10));
+    TableEnvironment session = createSession(Map.of());
+    String partial = "INSERT INTO users %s (id, seen) VALUES (1, 20)";
+
+    assertThatThrownBy(() -> session.executeSql(partial.formatted("")).await())
+        .hasStackTraceContaining("allow-ignored-changes");
+    session
+        .executeSql(partial.formatted("/*+ OPTIONS('allow-ignored-changes' = 'true') */"))
+        .await();
+    session
+        .executeSql("INSERT INTO users (id, tag, tagged) VALUES (1, 'new', 2), (1, 'late', 1)")
+        .await();
+
+    assertThat(readRows(users)).containsExactly("[1, Ann, 20, new, 2]");
+  }
+
   private void copyChangelog(String mode, boolean shufflesByKey, boolean declaresOrder)
       throws Exception {
     StreamExecutionEnvironment environment =

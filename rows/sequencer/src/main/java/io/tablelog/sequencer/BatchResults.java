@@ -19,7 +19,10 @@ final class BatchResults {
             .setAdded(encodeTotals(result.added()))
             .setRemoved(encodeTotals(result.removed()))
             .setRoundCount(result.roundCount());
-    result.rowCounts().map(RowCountsCodec::encodeCounts).ifPresent(encoded::setRowCounts);
+    // The client may recognize a duplicate as its own commit, whose counts are not zero.
+    if (!result.duplicate()) {
+      result.rowCounts().map(RowCountsCodec::encodeCounts).ifPresent(encoded::setRowCounts);
+    }
     return encoded.build();
   }
 

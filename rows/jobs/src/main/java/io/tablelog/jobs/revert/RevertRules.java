@@ -72,7 +72,10 @@ final class RevertRules {
         dropped.map(Field::name).orElse(""));
     // An upsert never changes a key, so only its rows are known to fit among the current ones.
     if (current.findPrimaryKey().isPresent()
-        && !(current.findPrimaryKey().equals(original.findPrimaryKey())
+        && !(original
+                .findPrimaryKey()
+                .filter(current.findPrimaryKey().get()::hasColumnsOf)
+                .isPresent()
             && entry.purpose() == HistoryEntry.Purpose.UPSERT)) {
       throw createKeyError(entry.version());
     }
