@@ -267,7 +267,14 @@ public final class TablelogCatalog
         qualifyName(identifier));
     TableVersion head = loadHead(identifier);
     if (changes.length > 0) {
-      head.table().alterTable(TableDefinitions.convertChanges(head.getDefinition(), changes));
+      Optional<TableDefinition> replacement = EmptyTableTypes.planReplacement(head, changes);
+      if (replacement.isPresent()) {
+        EmptyTableTypes.replaceTable(head, replacement.get());
+        ReadSet.recordOwnReplacement(getWarehouse(), Identifiers.toName(identifier));
+        getWarehouse().evictHandle(Identifiers.toName(identifier));
+      } else {
+        head.table().alterTable(TableDefinitions.convertChanges(head.getDefinition(), changes));
+      }
       refreshCachedData(Identifiers.toName(identifier));
     }
     return loadTable(identifier);

@@ -67,6 +67,26 @@ class PipelineFlowTest extends StreamFixture {
     assertOutput("1", "1");
   }
 
+  @Test
+  void changesAColumnTypeInARefresh() throws Exception {
+    String alteration = "ALTER TABLE output ALTER COLUMN id TYPE STRING";
+    runSql(
+        "ALTER TABLE output SET TBLPROPERTIES ('retention' = '9d', 'primary-key' = 'id,p')",
+        "ALTER TABLE output ALTER COLUMN id COMMENT 'key'");
+    runFlow("storage", "first", 0);
+    long version = getVersion("output");
+    String expected = queryRows("SHOW CREATE TABLE output").get(0).replace("BIGINT", "STRING");
+    assertThatThrownBy(() -> runSql(alteration)).hasMessageContaining("Cannot change field");
+
+    runSql("TRUNCATE TABLE output", alteration);
+    runFlow("storage", "first", 1);
+
+    assertThat(queryRows("SHOW CREATE TABLE output")).containsExactly(expected);
+    assertOutput("1", "2", "3");
+    assertThat(queryRows("SELECT sum(id) FROM output VERSION AS OF " + version))
+        .containsExactly("6");
+  }
+
   private void runFlow(String storage, String name, int checkpointNumber) throws Exception {
     runStream(
         readInput(),

@@ -1,0 +1,96 @@
+package io.tablelog.spark;
+
+import io.tablelog.client.TableCreation;
+import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.core.schema.Type;
+import io.tablelog.spark.convert.SparkSchemas;
+import io.tablelog.spark.partition.SparkTransforms;
+import io.tablelog.spark.session.TableVersion;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.spark.sql.connector.catalog.Column;
+import org.apache.spark.sql.connector.catalog.TableChange;
+import org.apache.spark.sql.connector.catalog.TableInfo;
+import org.apache.spark.sql.types.DataType;
+
+/**
+ * Gives a column of an empty table any type, as a declarative pipeline requests after it has
+ * truncated the table. An alteration can only widen a type, so this is a replacement.
+ */
+final class EmptyTableTypes {
+  private EmptyTableTypes() {}
+
+  /** Returns the definition after {@code changes}, if they need and allow a replacement. */
+  static Optional<TableDefinition> planReplacement(TableVersion head, TableChange... changes) {
+    if (head.snapshot().getFileCount() > 0) {
+      return Optional.empty();
+    }
+    TableDefinition current = head.getDefinition();
+    Map<String, DataType> typesByColumn = new HashMap<>();
+    List<TableChange> otherChanges = new ArrayList<>();
+    for (TableChange change : changes) {
+      if (change instanceof TableChange.UpdateColumnType update
+          && needsReplacement(current, update)) {
+        String column = current.getSchema().getField(update.fieldNames()[0]).name();
+        TableDefinitions.checkDeclaredType(column, update.newDataType());
+        typesByColumn.put(column, update.newDataType());
+      } else {
+        otherChanges.add(change);
+      }
+    }
+    if (typesByColumn.isEmpty()) {
+      return Optional.empty();
+    }
+    TableDefinition altered =
+        current.applyChanges(
+            TableDefinitions.convertChanges(current, otherChanges.toArray(TableChange[]::new)));
+    Column[] columns =
+        Arrays.stream(TableDefinitions.toColumns(altered))
+            .map(
+                column ->
+                    Column.create(
+                        column.name(),
+                        typesByColumn.getOrDefault(column.name(), column.dataType()),
+                        column.nullable(),
+                        column.comment(),
+                        null))
+            .toArray(Column[]::new);
+    TableInfo info =
+        new TableInfo.Builder()
+            .withColumns(columns)
+            .withPartitions(SparkTransforms.toTransforms(altered))
+            .withProperties(KeyProperties.describeKey(altered))
+            .build();
+    return Optional.of(ReplacedDefinitions.createReplacement(altered, info));
+  }
+
+  private static boolean needsReplacement(
+      TableDefinition definition, TableChange.UpdateColumnType update) {
+    if (update.fieldNames().length > 1) {
+      return false;
+    }
+    Type stored = definition.getSchema().getField(update.fieldNames()[0]).type();
+    Type requested = SparkSchemas.fromSparkType(update.newDataType());
+    return !stored.equals(requested) && !stored.canWidenTo(requested);
+  }
+
+  /** Fails if another writer has added rows or changed the definition since {@code head}. */
+  static void replaceTable(TableVersion head, TableDefinition definition) {
+    try (TableCreation replacement =
+        head.table().getCatalog().beginReplace(head.table().getName(), definition)) {
+      replacement.setOperation("alter");
+      replacement.recordRead(head.snapshot(), Predicates.alwaysTrue());
+      replacement.setDefinitionCheck(
+          current ->
+              current.equals(head.getDefinition())
+                  ? Optional.empty()
+                  : Optional.of("The definition changed during the alteration; run it again"));
+      replacement.commitWithoutBatchId();
+    }
+  }
+}
