@@ -416,7 +416,8 @@ public final class Table {
   /**
    * Upgrades the table to format version 2, while jobs keep running. It gives the files row ids
    * without rewriting them, and cannot be undone. Afterwards, a release that implements only
-   * version 1 can merely describe the table and append to it, and only through a newer server.
+   * version 1 can merely describe the table and append to it, and only through a newer server. The
+   * table also gets the features of a new table, so the same holds for a release that lacks those.
    *
    * @return false if an earlier call had finished the upgrade
    */

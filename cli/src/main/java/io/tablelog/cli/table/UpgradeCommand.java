@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "upgrade",
     description = {
-      "Upgrade a table to format version 2, while jobs keep running.",
+      "Upgrade a table to format version 2 with the features of a new table, while jobs keep running.",
       "This cannot be undone. First upgrade all servers, and all clients that do more than append through a server."
     },
     footer = "  tablelog upgrade tags")
@@ -26,7 +26,7 @@ public final class UpgradeCommand extends CatalogCommand {
     Result result = new Result(upgradeTable(catalog), TableFormats.CURRENT.getVersion());
     printResult(
         result,
-        "Table %s %s has format version %d."
+        "Table %s %s has format version %d, with the features of a new table."
             .formatted(tableName, result.upgraded() ? "now" : "already", result.formatVersion()));
   }
 

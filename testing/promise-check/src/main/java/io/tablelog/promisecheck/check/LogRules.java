@@ -55,6 +55,11 @@ record LogRules(TableModel model, ObservedVersions observed, Violations violatio
           file.deletedRowCount() >= replaced.get().deletedRowCount(),
           "A deletion vector shrinks",
           entry);
+      violations.checkRule(
+          Rule.VALID_LOG,
+          replaced.get().listPaths().containsAll(file.earlierVectorPaths()),
+          "Positions are added to a vector that the file does not have",
+          entry);
     } else {
       violations.checkRule(
           Rule.VALID_LOG,

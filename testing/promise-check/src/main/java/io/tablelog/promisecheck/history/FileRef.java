@@ -1,13 +1,20 @@
 package io.tablelog.promisecheck.history;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * A data file and its deletion vector, by their paths relative to the table root.
  *
- * @param vectorPath empty if no row is deleted
+ * @param vectorPath the object of the vector's newest part, or empty if no row is deleted
+ * @param earlierVectorPaths those of its other parts, oldest first
  */
-public record FileRef(int partition, String path, String vectorPath, long deletedRowCount) {
+public record FileRef(
+    int partition,
+    String path,
+    String vectorPath,
+    long deletedRowCount,
+    List<String> earlierVectorPaths) {
   /** The partition of a file whose partition value has been erased from the log. */
   public static final int ERASED_PARTITION = -2;
 
@@ -15,8 +22,12 @@ public record FileRef(int partition, String path, String vectorPath, long delete
     this(partition, path, "", 0);
   }
 
+  public FileRef(int partition, String path, String vectorPath, long deletedRowCount) {
+    this(partition, path, vectorPath, deletedRowCount, List.of());
+  }
+
   public FileRef erasePartition() {
-    return new FileRef(ERASED_PARTITION, path, vectorPath, deletedRowCount);
+    return new FileRef(ERASED_PARTITION, path, vectorPath, deletedRowCount, earlierVectorPaths);
   }
 
   /** Accepts {@link Request#ALL_PARTITIONS}. */
@@ -26,6 +37,11 @@ public record FileRef(int partition, String path, String vectorPath, long delete
 
   /** Returns the paths of the objects that a reader needs. */
   public List<String> listPaths() {
-    return vectorPath.isEmpty() ? List.of(path) : List.of(path, vectorPath);
+    List<String> paths = new ArrayList<>(List.of(path));
+    paths.addAll(earlierVectorPaths);
+    if (!vectorPath.isEmpty()) {
+      paths.add(vectorPath);
+    }
+    return paths;
   }
 }

@@ -88,7 +88,10 @@ public final class Conversions {
             : Math.toIntExact(Objects.requireNonNull(partition.getValue(0)).toLong()),
         file.getPhysicalPath(),
         file.findDeletionVector().map(DeletionVector::path).orElse(""),
-        file.getDeletedRowCount());
+        file.getDeletedRowCount(),
+        file.findDeletionVector().map(DeletionVector::earlierParts).orElse(List.of()).stream()
+            .map(DeletionVector.Part::path)
+            .toList());
   }
 
   static BatchId toBatchId(Batch batch) {

@@ -80,6 +80,22 @@ class HistoryCheckerTest {
                     List.of(new FileRef(0, FILE_C.path(), MASKED_FILE.vectorPath(), 1)),
                     List.of(MASKED_FILE));
               }),
+          new Anomaly(
+              "positions that are added to a stale vector",
+              Rule.VALID_LOG,
+              history -> {
+                addPart(history, "data/stale");
+                history.dataKeys.addAll(List.of("data/stale", "data/part"));
+                history.deletionNanos.put(MASKED_FILE.vectorPath(), toNanos(80));
+              }),
+          new Anomaly(
+              "a lost earlier part of a vector",
+              Rule.RETAINED_FILE,
+              history -> {
+                addPart(history, MASKED_FILE.vectorPath());
+                history.dataKeys.add("data/part");
+                history.deletionNanos.put(MASKED_FILE.vectorPath(), toNanos(80));
+              }),
           new Anomaly("a lost deletion vector", Rule.RETAINED_FILE, HistoryCheckerTest::addVector),
           new Anomaly(
               "a file that is deleted with its old vector",
@@ -405,6 +421,15 @@ class HistoryCheckerTest {
                 KeyedHistoryCheckerTest.ANOMALIES.stream()
                     .map(KeyedHistoryCheckerTest.Anomaly::expectedRule)))
         .containsOnly(Rule.values());
+  }
+
+  private static void addPart(ExampleHistory history, String earlierPath) {
+    addVector(history);
+    history.addCommit(
+        71,
+        new Merge(new Batch("job", 10, ""), List.of()),
+        List.of(new FileRef(0, FILE_C.path(), "data/part", 3, List.of(earlierPath))),
+        List.of(MASKED_FILE));
   }
 
   private static void addVector(ExampleHistory history) {
