@@ -89,6 +89,7 @@ final class LockCall {
             request.getPredicate(),
             state.getHeader().getDefinition(),
             context.scheduler().getUrgentExecutor());
+    predicate.computePartitions();
   }
 
   private void confirmHeadIfNeeded() {

@@ -252,6 +252,7 @@ public final class PredicateLock {
     LockRequest.Builder release = LockRequest.newBuilder().setAction(Action.RELEASE);
     synchronized (this) {
       boolean hasLock = isEnqueued();
+      release.setIsLogged(isLogged);
       forgetLock();
       if (!hasLock) {
         return completedFuture(null);

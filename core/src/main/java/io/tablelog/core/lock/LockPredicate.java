@@ -10,6 +10,8 @@ import io.tablelog.core.format.TableDefinitionProto;
 import io.tablelog.core.runtime.LazyValues;
 import io.tablelog.core.schema.PartitionSpec;
 import io.tablelog.core.schema.TableDefinitionCodec;
+import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
@@ -26,6 +28,10 @@ public final class LockPredicate {
   private final Executor executor;
   private final Supplier<BoundPredicate> index;
   private final Supplier<PartitionCover> partitions;
+
+  /** The queue compares the same pairs after each log object, and each may name many partitions. */
+  private final Map<LockPredicate, Boolean> overlaps = new WeakHashMap<>();
+
   private volatile boolean isIndexed;
   private boolean hasStartedIndexing;
 
@@ -49,6 +55,13 @@ public final class LockPredicate {
                         : TableDefinitionCodec.decodeDefinition(definition).getPartitionSpec()));
   }
 
+  static LockPredicate createEmpty() {
+    return new LockPredicate(
+        PredicateCodec.encodePredicate(BoundPredicate.ALWAYS_FALSE),
+        TableDefinitionProto.getDefaultInstance(),
+        Runnable::run);
+  }
+
   public boolean mayMatch(DataFile file) {
     if (!hasStartedIndexing) {
       hasStartedIndexing = true;
@@ -69,13 +82,19 @@ public final class LockPredicate {
     return index.get();
   }
 
+  /** Does the work that the first {@link #mayOverlap} would do in the commit loop. */
+  public void computePartitions() {
+    var unused = partitions.get();
+  }
+
   PredicateProto getEncoded() {
     return encoded;
   }
 
   /** Jobs with disjoint keys still conflict in the files that they share, so partitions decide. */
   boolean mayOverlap(LockPredicate other) {
-    return partitions.get().mayOverlap(other.partitions.get());
+    return overlaps.computeIfAbsent(
+        other, unused -> partitions.get().mayOverlap(other.partitions.get()));
   }
 
   private BoundPredicate buildIndex() {

@@ -112,6 +112,11 @@ public final class LockQueue {
       locks.put(leaseId, lock);
       startWait(lock);
     }
+    if (lock == null && request.getAction() == Action.RELEASE && request.getIsLogged()) {
+      // Its entry or a failover has ended the lock in memory, but not in the log.
+      lock = new QueuedLock(leaseId, LockPredicate.createEmpty(), scheduler.getNanoTime());
+      lock.hasLoggedExclusivePhase = true;
+    }
     if (lock == null) {
       return null;
     }
@@ -160,9 +165,7 @@ public final class LockQueue {
       }
     }
     LockResponse.Builder response =
-        LockResponse.newBuilder()
-            .setState(getState(lock))
-            .setIsLogged(lock.hasLoggedExclusivePhase || lock.loggedSequence != NO_SEQUENCE);
+        LockResponse.newBuilder().setState(getState(lock)).setIsLogged(lock.hasLoggedForm());
     if (lock.isExclusive && !lock.isAnnounced) {
       return response.setState(State.ACTIVE).build();
     } else if (lock.isExclusive) {
@@ -272,7 +275,7 @@ public final class LockQueue {
   }
 
   private boolean isLogged(QueuedLock lock) {
-    return logsAllLocks || lock.request.getIsLogged();
+    return logsAllLocks || lock.request.getIsLogged() || lock.hasLoggedForm();
   }
 
   /** A logged phase is extended after a third of its duration, unless it is about to end. */

@@ -114,6 +114,10 @@ public final class QueuedLock {
     changed.complete(null);
   }
 
+  boolean hasLoggedForm() {
+    return hasLoggedExclusivePhase || loggedSequence != NO_SEQUENCE;
+  }
+
   boolean hasBulkPhase() {
     return bulkSequence != NO_SEQUENCE;
   }

@@ -11,6 +11,7 @@ import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Committed;
 import io.tablelog.client.GroupedBatch;
 import io.tablelog.core.driver.CommitPolicy.Size;
+import io.tablelog.core.driver.PredicateLock;
 import io.tablelog.core.engine.EngineSettings;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.PredicateCodec;
@@ -22,6 +23,7 @@ import io.tablelog.core.message.HoldRequest;
 import io.tablelog.core.message.HoldResponse;
 import io.tablelog.core.message.LockResponse;
 import io.tablelog.core.message.LockResponse.State;
+import io.tablelog.core.runtime.Futures;
 import io.tablelog.verification.LockWorkload.JobShape;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -300,6 +302,37 @@ class LockTest extends ScenarioTest {
     loop.advanceTime(Duration.ofSeconds(1));
 
     assertThat(next).isCompleted();
+  }
+
+  /** One of the two locks is always exclusive, unless the next phase waits for the append. */
+  @Test
+  void commitsAScatteredAppendWhileDisjointLocksFollowEachOther() {
+    cluster.startServer("server");
+    CheckedTable writer = openTable();
+    List<Node> nodes = new ArrayList<>();
+    for (String tag : List.of("a", "b")) {
+      CheckedTable table = openTable();
+      nodes.add(table.client.node());
+      AsyncTransaction holder = beginReader(table, RowFilter.matchTag(tag));
+      holder.updateLockPredicate();
+      PredicateLock lock = holder.getLock();
+      var unusedLoop =
+          Futures.repeatStep(
+              () ->
+                  lock.acquireExclusive(MAX_HOLD)
+                      .thenCompose(
+                          unused -> table.client.node().completeAfter(Duration.ofSeconds(1)))
+                      .thenCompose(unused -> lock.releaseLock())
+                      .thenApply(unused -> true));
+      loop.advanceTime(Duration.ofMillis(300));
+    }
+
+    CompletableFuture<Committed> append =
+        writer.appendRows(createBatchId(), List.of(new Row(1, "a", 0), new Row(1, "b", 0)));
+    loop.advanceTime(Duration.ofSeconds(2));
+
+    assertThat(append).isCompleted();
+    nodes.forEach(Node::crashNode);
   }
 
   @Test
