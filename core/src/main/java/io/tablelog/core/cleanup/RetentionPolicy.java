@@ -88,7 +88,8 @@ record RetentionPolicy(
             oldVersion ->
                 oldVersion < nextVersion
                     ? completedFuture(Optional.empty())
-                    : locateVersion(state, Math.min(oldVersion, maximumVersion)));
+                    : locateVersion(state, Math.min(oldVersion, maximumVersion))
+                        .thenCompose(retention -> retainWholeStep(state, nextVersion, retention)));
   }
 
   /**
@@ -150,11 +151,35 @@ record RetentionPolicy(
                                     .thenApply(file -> file.body().getVersion())));
   }
 
-  private CompletableFuture<Optional<Retention>> locateVersion(TableState state, long version) {
+  private CompletableFuture<Retention> locateVersion(TableState state, long version) {
     return LogSearch.findVersion(log, state.getSequence(), version)
         .thenApply(
-            sequence ->
-                Optional.of(
-                    Retention.newBuilder().setVersion(version).setSequence(sequence).build()));
+            sequence -> Retention.newBuilder().setVersion(version).setSequence(sequence).build());
+  }
+
+  /**
+   * A pin can name the version between the alteration and the data entry of a migration's step. A
+   * reader needs the preceding definition to tell whether that version misreads files.
+   */
+  private CompletableFuture<Optional<Retention>> retainWholeStep(
+      TableState state, long nextVersion, Retention retention) {
+    if (state.getHeader().getSourcesCount() == 0) {
+      return completedFuture(Optional.of(retention));
+    }
+    long version = retention.getVersion();
+    return log.readFile(retention.getSequence())
+        .thenCompose(
+            file -> {
+              boolean dividesStep =
+                  version < file.body().getVersion()
+                      && file.getEntries().stream()
+                          .anyMatch(entry -> entry.getVersion() == version && entry.hasAlter());
+              if (!dividesStep) {
+                return completedFuture(Optional.of(retention));
+              }
+              return version == nextVersion
+                  ? completedFuture(Optional.empty())
+                  : locateVersion(state, version - 1).thenApply(Optional::of);
+            });
   }
 }

@@ -49,7 +49,10 @@ record AlterationCheck(VersionResolver versions, LogReader log, PartStore parts)
             });
   }
 
-  /** Yields false for the oldest retained version, whose files adoption must be able to list. */
+  /**
+   * Yields false for the oldest retained version, whose files adoption must be able to list. Only
+   * the cleanup of an earlier release stops at an alteration.
+   */
   private CompletableFuture<Boolean> movesStoredName(TableHeader target) {
     return Futures.recoverFailure(
         versions.runAt(

@@ -405,7 +405,7 @@ class CatchUpFeedTest extends MigrationTestBase {
   }
 
   @Test
-  void readsNoDroppedValueIfTheAlterationIsTheOldestRetainedVersion() throws Exception {
+  void readsNoDroppedValueIfAPinStopsCleanupAtTheAlteration() throws Exception {
     IcebergTestSource source = (IcebergTestSource) createSource("iceberg2");
     ModelFile file = addFileWithNote(source);
     migrateSource(source);
@@ -419,14 +419,13 @@ class CatchUpFeedTest extends MigrationTestBase {
     try (Transaction transaction = loadTable().beginTransaction()) {
       transaction.getAsync().pinEarlierVersion(alterVersion).join();
       loadTable().runCleanup(ERASURE);
-      assertThat(loadTable().getSnapshot().getOldestRetainedVersion()).isEqualTo(alterVersion);
+      assertThat(loadTable().getSnapshot().getOldestRetainedVersion()).isEqualTo(alterVersion - 1);
       rows = readRowsUnlessRefused(alterVersion);
     }
 
-    KnownBugs.expectFailure(
-        "fix17-iceberg-catalog-serves-refused-alteration-version",
-        "\\[10L, 1, \"old\"\\] not to contain",
-        () -> assertThat(rows).flatMap(row -> row).doesNotContain("old"));
+    assertThat(rows).isEmpty();
+    loadTable().runCleanup(ERASURE);
+    assertThat(loadTable().getSnapshot().getOldestRetainedVersion()).isGreaterThan(alterVersion);
   }
 
   @Test
