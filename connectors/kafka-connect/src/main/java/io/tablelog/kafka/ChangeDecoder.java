@@ -17,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -52,7 +54,15 @@ final class ChangeDecoder {
   /** The offset that directly follows a record which an earlier task has read, or -1. */
   private final long resumedOffset;
 
-  ChangeDecoder(SinkSettings settings, TableDefinition definition, PartitionBuffer buffer) {
+  /** See {@link DebeziumRow#listLoggedNames}. */
+  private final Supplier<Set<String>> loggedNames;
+
+  ChangeDecoder(
+      SinkSettings settings,
+      TableDefinition definition,
+      PartitionBuffer buffer,
+      Supplier<Set<String>> loggedNames) {
+    this.loggedNames = loggedNames;
     this.settings = settings;
     this.definition = definition;
     this.decoder = new RecordDecoder(settings, definition);
@@ -86,7 +96,7 @@ final class ChangeDecoder {
         record.value() == null
             ? decodeTombstone(record)
             : isEvent ? decodeEvent(record) : decodeUpsert(record);
-    DebeziumRow.checkRecord(settings, record, columns);
+    DebeziumRow.checkRecord(settings, record, columns, loggedNames);
     return Optional.of(change);
   }
 

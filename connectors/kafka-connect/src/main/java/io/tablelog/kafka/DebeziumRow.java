@@ -1,14 +1,19 @@
 package io.tablelog.kafka;
 
+import com.google.common.collect.Sets;
 import io.tablelog.core.schema.DecimalType;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.ListType;
 import io.tablelog.core.schema.PrimitiveType;
 import io.tablelog.core.schema.StructType;
 import io.tablelog.core.schema.Type;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.connect.data.Decimal;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.Struct;
@@ -36,12 +41,40 @@ record DebeziumRow(
   /** The header of that delete. */
   private static final String NEW_KEY_HEADER = "__debezium.newkey";
 
-  /** Throws if {@code record} is Debezium's, and needs a declaration that is absent. */
-  static void checkRecord(SinkSettings settings, SinkRecord record, List<Field> columns) {
+  /**
+   * Throws if {@code record} is Debezium's, and needs a declaration that is absent.
+   *
+   * @param loggedNames as {@link #listLoggedNames} returns them
+   */
+  static void checkRecord(
+      SinkSettings settings,
+      SinkRecord record,
+      List<Field> columns,
+      Supplier<Set<String>> loggedNames) {
     if (settings.getMode() == SinkSettings.Mode.UPSERT && isFlattened(settings, record)) {
       settings.checkKeyIsNotDeferrable();
     }
-    findRow(settings, record, columns).ifPresent(row -> row.checkDeclarations(settings));
+    findRow(settings, record, columns)
+        .ifPresent(row -> row.checkDeclarations(settings, loggedNames));
+  }
+
+  /**
+   * Returns the columns that the source's log has in some event of {@code topic}. Those are not
+   * generated, so an event that lacks one precedes its addition, or follows its drop.
+   */
+  static Set<String> listLoggedNames(List<PartitionBuffer> buffers, String topic) {
+    return buffers.stream()
+        .flatMap(buffer -> buffer.getRecords().stream())
+        .filter(record -> record.originalTopic().equals(topic))
+        .map(SinkRecord::value)
+        .filter(
+            event ->
+                ConnectValues.findMember(event, "op") instanceof String operation
+                    && !operation.equals("r"))
+        .map(event -> ConnectValues.findMember(event, "after"))
+        .filter(row -> row instanceof Struct || row instanceof Map)
+        .flatMap(row -> ConnectValues.listMembers(row).keySet().stream())
+        .collect(Collectors.toSet());
   }
 
   /** Debezium names the schemas of a table's key and row NAME.Key and NAME.Value. */
@@ -79,7 +112,7 @@ record DebeziumRow(
         : Optional.empty();
   }
 
-  private void checkDeclarations(SinkSettings settings) {
+  private void checkDeclarations(SinkSettings settings, Supplier<Set<String>> loggedNames) {
     boolean mayBePostgres = mayComeFrom("postgresql");
     boolean checksDecimals = mayBePostgres && !settings.declaresDecimalMode();
     boolean checksIntegers =
@@ -89,7 +122,7 @@ record DebeziumRow(
         && !isSnapshot
         && members.size() < fields.size()
         && !settings.declaresNoGeneratedColumns()) {
-      refuseAbsentFields(members);
+      checkAbsentFields(Sets.union(members.keySet(), loggedNames.get()));
     }
     members.forEach(
         (name, value) -> {
@@ -106,23 +139,28 @@ record DebeziumRow(
   }
 
   /** PostgreSQL's log omits a generated column, which a snapshot has. */
-  private void refuseAbsentFields(Map<String, @Nullable Object> members) {
-    List<Field> present =
-        members.keySet().stream().flatMap(name -> Field.findByName(fields, name).stream()).toList();
+  private void checkAbsentFields(Set<String> presentNames) {
+    List<Field> absent = new ArrayList<>(fields);
+    presentNames.forEach(name -> Field.findByName(fields, name).ifPresent(absent::remove));
+    if (absent.isEmpty()) {
+      return;
+    }
     throw new ConnectException(
         "The record at %s lacks the columns %s. PostgreSQL's log omits generated columns, so their values would be outdated or null: drop them from the table, and name them in Debezium's column.exclude.list. If the source generates no column of the table, set %s=false"
             .formatted(
                 InvalidRecords.formatLocation(record),
-                fields.stream().filter(field -> !present.contains(field)).map(Field::name).toList(),
+                absent.stream().map(Field::name).toList(),
                 SinkSettings.SOURCE_GENERATED_COLUMNS));
   }
 
   /** By default, Debezium sends null for a numeric, or an array, that has NaN or an infinity. */
   private void checkNull(String name, Field field) {
     Schema schema = ConnectValues.findMemberSchema(row, name);
-    if (schema == null ? hasDecimals(field.type()) : hasDecimals(schema)) {
+    // The mode string keeps the special values of a number, but not those of an array.
+    boolean isText = schema != null && schema.type() == Schema.Type.STRING;
+    if ((hasDecimals(field.type()) && !isText) || (schema != null && hasDecimals(schema))) {
       throw new ConnectException(
-          "Field '%s' of the record at %s is null, which may stand for NaN or an infinity of PostgreSQL. Give Debezium's connector decimal.handling.mode=string, and declare that with %s=string. If no numeric column has such a value, declare precise"
+          "Field '%s' of the record at %s is null, which may stand for NaN or an infinity of PostgreSQL. Give Debezium's connector decimal.handling.mode=string, and declare that with %s=string. If no numeric column has such a value, declare precise. An array with such an element is null in every mode, so the source must have none"
               .formatted(
                   name, InvalidRecords.formatLocation(record), SinkSettings.SOURCE_DECIMAL_MODE));
     }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.Struct;
@@ -63,7 +64,7 @@ final class RecordDecoder {
           row[index] != null || column.nullable(), "Column '%s' cannot be null", column.name());
     }
     partitionValues.checkRow(row);
-    DebeziumRow.checkRecord(settings, record, columns);
+    DebeziumRow.checkRecord(settings, record, columns, Set::of);
     return row;
   }
 

@@ -1,5 +1,6 @@
 package io.tablelog.kafka;
 
+import com.google.common.base.Suppliers;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.Append;
 import io.tablelog.client.BatchGroups;
@@ -146,8 +147,14 @@ record TableCommitter(Table table, SinkSettings settings, InvalidRecords invalid
       for (PartitionBuffer buffer : buffers) {
         if (partitions.size() < MAX_PARTITION_COUNT) {
           List<DecodedRecord> decoded = new ArrayList<>();
-          batches.add(
-              decodeChanges(snapshot.getDefinition(), buffer, compaction, partitions, decoded));
+          String topic = buffer.getRecords().get(0).originalTopic();
+          ChangeDecoder decoder =
+              new ChangeDecoder(
+                  settings,
+                  snapshot.getDefinition(),
+                  buffer,
+                  Suppliers.memoize(() -> DebeziumRow.listLoggedNames(buffers, topic)));
+          batches.add(decodeChanges(decoder, buffer, compaction, partitions, decoded));
           changes.add(
               ChangeResolver.buildBatch(
                   table,
@@ -173,12 +180,11 @@ record TableCommitter(Table table, SinkSettings settings, InvalidRecords invalid
 
   /** Adds to {@code decoded} and {@code partitions}, and returns the batch of those records. */
   private Batch decodeChanges(
-      TableDefinition definition,
+      ChangeDecoder decoder,
       PartitionBuffer buffer,
       TopicCompaction compaction,
       Set<Object> partitions,
       List<DecodedRecord> decoded) {
-    ChangeDecoder decoder = new ChangeDecoder(settings, definition, buffer);
     SourcePosition reached = buffer.getStoredRange().sourcePosition();
     int recordCount = 0;
     while (recordCount < buffer.getRecords().size() && partitions.size() < MAX_PARTITION_COUNT) {

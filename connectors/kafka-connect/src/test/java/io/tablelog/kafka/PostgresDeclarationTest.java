@@ -62,6 +62,29 @@ class PostgresDeclarationTest extends SinkFixture {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"c", "r"})
+  void acceptsAnAbsentColumnOnlyIfTheLogHasItInAnotherEvent(String laterOperation) {
+    createTable("debezium", "id bigint, total int");
+    produceValue(Map.of("op", "c", "after", Map.of("id", 1)));
+    produceValue(Map.of("op", laterOperation, "after", Map.of("id", 2, "total", 5)));
+
+    if (laterOperation.equals("r")) {
+      assertThatThrownBy(startWorker()::drainRecords).hasMessageContaining("[total]");
+    } else {
+      assertThat(drainWithErrors()).isEmpty();
+      assertThat(table.getSnapshot().getRowCount()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void refusesANullArrayOfNumericText() {
+    createTable("debezium", "id bigint, amount array<decimal(10,2)>");
+    produceRow(createRow(SchemaBuilder.array(Schema.STRING_SCHEMA).optional().build(), null));
+
+    assertThatThrownBy(startWorker()::drainRecords).hasMessageContaining("null in every mode");
+  }
+
+  @ParameterizedTest
   @CsvSource({"postgresql, r", "mysql, c"})
   void acceptsAnAbsentColumnThatCannotBeGenerated(String connector, String operation) {
     createTable("debezium", "id bigint, total int");
