@@ -59,6 +59,7 @@ class DoctorCommandTest {
     LifecycleRule oldVersions =
         createRule("old-versions", "safe")
             .noncurrentVersionExpiration(action -> action.noncurrentDays(3))
+            .expiration(action -> action.expiredObjectDeleteMarker(true))
             .build();
     try (S3Client client =
         S3Client.builder()
