@@ -5,5 +5,5 @@
 - **Cause.** A step is an alteration and a change of files, with a version each. The first has the old files under the new name mapping. Both share a log object, so it is never the head, and no timestamp selects it.
 - **Fix.** `AlterationCheck` refuses to list the files of such a version for Tablelog's own readers, and names its two neighbours. Its definition stays readable, because the feed and streams need it.
 - **Cost.** A listing at any alteration of a followed table also loads the previous version. The check reads no footer, so it also refuses if the removed files without field ids lack that name. It refuses too if the step replaces the description of a file, whose statistics do not fit the new mapping.
-- **Still open.** The Iceberg catalog still serves such a version, and so does every reader if it is the oldest retained one. Both are [`fix17-iceberg-catalog-serves-refused-alteration-version`](../open/fix17-iceberg-catalog-serves-refused-alteration-version.md).
+- **Still open.** The Iceberg catalog still serves such a version, and so does every reader if it is the oldest retained one. Both are [`fix17-iceberg-catalog-serves-refused-alteration-version`](../0.3.0/fix17-iceberg-catalog-serves-refused-alteration-version.md).
 - **Test.** `CatchUpFeedTest.hasNoVersionWithTheRemovedFilesUnderTheNewMapping`, and the two `readsTheVersionOfAnAlteration` tests for its valid neighbours.

@@ -6,5 +6,5 @@
   - Through Tablelog's own readers, if it is the oldest retained version. Expiry by age never stops there, because both versions share a log object, but a pin of that version does.
 - **Cause.** Only `SnapshotReader` calls `AlterationCheck`; `TableExporter.exportVersion` and the export's snapshot history do not. The check also accepts the oldest retained version, because the previous name mapping has expired, and `adopt` must list that version's files.
 - **Fixed for the catalog.** A load of `TABLE:vN` now runs the check, the export omits that version from its snapshots, and a stale load stops before it.
-- **Still open** for the oldest retained version, for which the check needs the previous mapping after its expiry. The version that `migrate` prints, and the one before the catch-up, are correct.
-- **Tests.** `IcebergForeignFileTest.readsNoDroppedValueAtTheAlterationVersionOfACatchUp`, and the expected failure `CatchUpFeedTest.readsNoDroppedValueIfTheAlterationIsTheOldestRetainedVersion`.
+- **Fixed for the oldest retained version.** Cleanup retains one more version if a pin names the alteration. A table that an earlier release left at that version keeps it until its next cleanup without the pin.
+- **Tests.** `IcebergForeignFileTest.readsNoDroppedValueAtTheAlterationVersionOfACatchUp` and `CatchUpFeedTest.readsNoDroppedValueIfAPinStopsCleanupAtTheAlteration`.
