@@ -87,8 +87,9 @@ class StreamRecoveryTest extends StreamFixture {
     assertThat(query.recentProgress())
         .extracting(progress -> progress.sink().metrics())
         .containsExactly(
-            Map.of("version", "2", "duplicate", "true", "undone", "false"),
-            Map.of("version", "3", "duplicate", "false", "undone", "false"));
+            Map.of("version", "2", "duplicate", "true", "undone", "false", "ignoredRowCount", "0"),
+            Map.of(
+                "version", "3", "duplicate", "false", "undone", "false", "ignoredRowCount", "0"));
   }
 
   @Test

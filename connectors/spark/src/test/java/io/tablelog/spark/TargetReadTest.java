@@ -151,7 +151,8 @@ class TargetReadTest extends SparkFixture {
   @ValueSource(strings = {"", ", 'sequence-column' = 'ts'"})
   void catchesUpWithUpsertsAndDeletesByKey(String sequenceProperty) {
     runSql("ALTER TABLE t SET TBLPROPERTIES ('primary-key' = 'id'%s)".formatted(sequenceProperty));
-    String upsert = "INSERT INTO t WITH ('upsert' = 'true', 'operation-column' = 'op') BY NAME ";
+    String upsert =
+        "INSERT INTO t WITH ('upsert' = 'true', 'operation-column' = 'op', 'allow-ignored-changes' = 'true') BY NAME ";
     setConcurrentStatements(
         run ->
             List.of(
