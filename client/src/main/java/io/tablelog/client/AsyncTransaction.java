@@ -398,7 +398,7 @@ public final class AsyncTransaction {
 
   public CompletableFuture<List<Change>> advanceReadVersion() {
     return Failures.callTranslated(
-        () -> lock.takeGrant().map(this::advanceUnderHold).orElseGet(this::advanceToHead));
+        () -> lock.takeHead().map(this::advanceUnderLock).orElseGet(this::advanceToHead));
   }
 
   /**
@@ -670,7 +670,16 @@ public final class AsyncTransaction {
         .build();
   }
 
-  private CompletableFuture<List<Change>> advanceUnderHold(LockResponse grant) {
+  /** The committer has just named its head, so no request to the store need confirm it. */
+  private CompletableFuture<List<Change>> advanceUnderLock(LockResponse grant) {
+    if (!grant.hasHead()) {
+      long minVersion =
+          Longs.max(
+              grant.getHeadVersion(), session.getHighestVersion(), getSnapshot().getVersion());
+      return session
+          .readSnapshot(TableSession.selectAtLeast(minVersion))
+          .thenCompose(head -> advanceTo(head, ChangesResponse.getDefaultInstance()));
+    }
     Snapshot granted = session.acceptHead(grant.getHead());
     CompletableFuture<Snapshot> target =
         granted.getVersion() >= session.getHighestVersion()

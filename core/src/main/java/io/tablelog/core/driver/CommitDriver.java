@@ -303,7 +303,7 @@ public final class CommitDriver {
             backlog -> {
               if (backlog == RoundSize.LARGE && !isForced) {
                 largeBacklogCount++;
-                return lock.sendRequest(describeLock(Action.ENQUEUE))
+                return lock.endExclusivePhase()
                     .thenCompose(unused -> runRound(backlog, startNanos))
                     .thenApply(unused -> chooseStep(backlog));
               }

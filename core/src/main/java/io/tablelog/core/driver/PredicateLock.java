@@ -69,7 +69,7 @@ public final class PredicateLock {
   private boolean isForRerun;
   private long exclusiveEndNanos;
   private boolean hasUnusedGrant;
-  private @Nullable LockResponse unreadGrant;
+  private @Nullable LockResponse unreadResponse;
   private int lostCount;
   private Duration latency = Duration.ZERO;
   private Scheduler.@Nullable Cancellable nextHeartbeat;
@@ -122,11 +122,13 @@ public final class PredicateLock {
     return lostCount;
   }
 
-  /** Returns the grant of the exclusive phase once, if it describes the head. */
-  public synchronized Optional<LockResponse> takeGrant() {
-    Optional<LockResponse> grant = Optional.ofNullable(unreadGrant);
-    unreadGrant = null;
-    return grant.filter(response -> response.hasHead() && isExclusive());
+  /**
+   * Returns the last response once, if its head is as good a target for an advance as the log's.
+   */
+  public synchronized Optional<LockResponse> takeHead() {
+    Optional<LockResponse> response = Optional.ofNullable(unreadResponse);
+    unreadResponse = null;
+    return response.filter(last -> last.getState() != State.EXCLUSIVE || isExclusive());
   }
 
   /**
@@ -217,6 +219,7 @@ public final class PredicateLock {
   /** Records a refused commit. An exclusive phase that preceded it is lost. */
   public synchronized void recordConflict() {
     lostCount += hasUnusedGrant ? 1 : 0;
+    unreadResponse = null;
     hasUnusedGrant = false;
   }
 
@@ -242,7 +245,11 @@ public final class PredicateLock {
       if (state != State.EXCLUSIVE) {
         return completedFuture(null);
       }
-      request = lastRequest.toBuilder().setAction(Action.ENQUEUE).clearAcceptsPreview();
+      request =
+          lastRequest.toBuilder()
+              .setAction(Action.ENQUEUE)
+              .clearAcceptsPreview()
+              .clearReadVersion();
     }
     return sendWithPredicate(request).thenAccept(unused -> {});
   }
@@ -270,6 +277,7 @@ public final class PredicateLock {
     isLogged = false;
     isPredicateSent = false;
     hasUnusedGrant = false;
+    unreadResponse = null;
   }
 
   /** Sends one request, which the committer answers at the grant or after a short wait. */
@@ -336,8 +344,8 @@ public final class PredicateLock {
       exclusiveEndNanos =
           scheduler.getNanoTime() + Duration.ofMillis(response.getRemainingMs()).toNanos();
       hasUnusedGrant = true;
-      unreadGrant = response;
     }
+    unreadResponse = state != State.ABSENT && lastRequest.getReadVersion() != 0 ? response : null;
     if (state != State.ABSENT) {
       scheduleHeartbeat(generation, getHeartbeatInterval());
     }

@@ -265,6 +265,7 @@ public final class ServerRouter {
    */
   private static boolean readsHeadNext(CommitRequest request) {
     return request.getLock().getAction() == LockRequest.Action.EXCLUDE
+        || request.getLock().getReadVersion() != 0
         || (request.getRecord().getEntry().getMembersCount() > 0
             && request.getReadPredicatesCount() > 0);
   }

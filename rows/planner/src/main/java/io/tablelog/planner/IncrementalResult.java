@@ -57,6 +57,7 @@ final class IncrementalResult {
   private StatementPlan plan;
   private @Nullable SerializableSupplier<StatementPlan> broadcastPlan;
   private int roundCount;
+  private @Nullable Boolean hasExport;
 
   IncrementalResult(
       StatementPlan plan,
@@ -129,12 +130,20 @@ final class IncrementalResult {
     boolean createsDeleteFiles =
         !isInHold
             && changes.size() >= PositionDeleteFiles.MIN_PRECONVERTED_COUNT
-            && PositionDeleteFiles.hasExport(plan.engine().getTableStore());
+            && hasExport(/* mayList= */ roundCount == 1 || !runsInDriver);
     if (runsInDriver) {
       runInDriver(isInHold ? plan.withHold() : plan, changes, createsDeleteFiles);
     } else {
       runOnExecutors(changes, createsDeleteFiles);
     }
+  }
+
+  /** A listing takes as long as the rest of a small round, for which other statements may wait. */
+  private boolean hasExport(boolean mayList) {
+    if (hasExport == null && mayList) {
+      hasExport = PositionDeleteFiles.hasExport(plan.engine().getTableStore());
+    }
+    return hasExport != null && hasExport;
   }
 
   /** Uploads updated rows, inserted rows and vectors at once, so that a round waits for one PUT. */
