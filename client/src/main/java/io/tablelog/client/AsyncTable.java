@@ -3,6 +3,7 @@ package io.tablelog.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.tablelog.client.internal.Internal;
 import io.tablelog.client.internal.catalog.ReplacingRestore;
@@ -12,6 +13,7 @@ import io.tablelog.client.internal.commit.FormatUpgrade;
 import io.tablelog.client.internal.commit.KeyPromotion;
 import io.tablelog.client.internal.commit.PendingCommit;
 import io.tablelog.client.internal.commit.RestoreJob;
+import io.tablelog.client.internal.commit.SequencerLease;
 import io.tablelog.client.internal.session.BatchHistory;
 import io.tablelog.client.internal.session.ChangeReader;
 import io.tablelog.client.internal.session.EarlierIncarnations;
@@ -370,6 +372,15 @@ public final class AsyncTable {
   }
 
   @Internal
+  public SequencerLease createSequencerLease() {
+    Duration timeout = Comparators.min(getLeaseTimeout(), SequencerLease.MAX_TIMEOUT);
+    return new SequencerLease(
+        session,
+        new RotatingLease(
+            leases, session.getLeaseTarget(), HeldLease.Kind.SEQUENCER, timeout, /* label= */ ""));
+  }
+
+  @Internal
   public RotatingLease createRotatingLease(String label) {
     return new RotatingLease(leases, session.getLeaseTarget(), getLeaseTimeout(), label);
   }
@@ -476,8 +487,7 @@ public final class AsyncTable {
         added -> {
           CommitRequest.Builder request = template.toBuilder();
           request.getRecordBuilder().getEntryBuilder().getDataBuilder().setAdded(added);
-          return session.sendCommit(
-              session.labelRequest(request, batch, operation), combinedCheck, preview -> {});
+          return session.sendCommit(session.labelRequest(request, batch, operation), combinedCheck);
         };
     if (files.getEncodedByteCount() <= MAX_INLINE_BYTE_COUNT) {
       return commitSet.apply(FileSets.createInline(files));

@@ -353,7 +353,7 @@ public final class AsyncTransaction {
   }
 
   public void setPreviewListener(Consumer<List<DataFile>> listener) {
-    commit.setPreviewListener(listener);
+
     lock.setPreviewListener(listener);
   }
 

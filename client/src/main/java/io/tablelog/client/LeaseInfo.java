@@ -53,7 +53,8 @@ public record LeaseInfo(
     TRANSACTION,
     DURABLE,
     CHECKPOINT,
-    EXPORT
+    EXPORT,
+    SEQUENCER
   }
 
   /** Describes a lease whose holder is unknown. */

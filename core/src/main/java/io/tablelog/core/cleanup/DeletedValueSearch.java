@@ -38,6 +38,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the last log object that takes a value out of the table's state which was deleted up to the
@@ -68,6 +69,10 @@ final class DeletedValueSearch {
 
   private final Set<String> removedImportPaths = new TreeSet<>();
   private final Set<String> importLocations = new TreeSet<>();
+
+  /** The later entries that the search has seen to change vectors. Null if it has missed some. */
+  private @Nullable Set<Long> trackedVersions = new HashSet<>();
+
   private long checkedSequence;
   private long lastDeletionSequence;
   private long sequence;
@@ -101,6 +106,7 @@ final class DeletedValueSearch {
               // A concurrent redaction deletes staged lists, and a lost one may have named any
               // file.
               laterVectorHashes.clear();
+              trackedVersions = null;
               includeSequence(reader.getErasableSequence());
               return completedFuture(null);
             })
@@ -211,6 +217,9 @@ final class DeletedValueSearch {
     }
     boolean changesVectors =
         removed.getDeletedRowCount() + change.getAdded().getDeletedRowCount() > 0;
+    if (isLater && changesVectors && trackedVersions != null) {
+      trackedVersions.add(entry.getVersion());
+    }
     return trackImportedFiles(removed)
         .thenCompose(
             unused ->
@@ -232,7 +241,11 @@ final class DeletedValueSearch {
     Map<Long, Boolean> isLaterByHash = new HashMap<>();
     for (DataFile file : removed) {
       long hash = FileRedaction.getContentHash(file);
-      isLaterByHash.put(hash, laterVectorHashes.remove(hash) || file.getDeletedRowCount() == 0);
+      isLaterByHash.put(
+          hash,
+          laterVectorHashes.remove(hash)
+              || file.getDeletedRowCount() == 0
+              || hasLaterMarkers(file));
     }
     boolean removesEarlierVector = isLaterByHash.containsValue(false);
     if (removesEarlierVector) {
@@ -242,7 +255,12 @@ final class DeletedValueSearch {
         object.body().getClosedLeasesList().stream()
             .filter(lease -> lease.getId() == change.getTransactionLeaseId())
             .map(lease -> lease.getPinnedVersion() >= query.version())
-            .findFirst();
+            .findFirst()
+            .or(
+                () ->
+                    Optional.of(change.getFirstReadVersion())
+                        .filter(version -> version != 0)
+                        .map(version -> version >= query.version()));
     if (change.getKind() != DataChange.Kind.RESTORE && beganLater.orElse(true)) {
       added.stream()
           .filter(file -> file.getDeletedRowCount() > 0)
@@ -337,7 +355,19 @@ final class DeletedValueSearch {
   private boolean hasEarlierVector(DataFile file) {
     return file.getDeletedRowCount() > 0
         && !MarkerFiles.holdsBound(file)
-        && !laterVectorHashes.contains(FileRedaction.getContentHash(file));
+        && !laterVectorHashes.contains(FileRedaction.getContentHash(file))
+        && !hasLaterMarkers(file);
+  }
+
+  /**
+   * A group that only adds markers removes no file and closes no lease, so no chain leads to it.
+   */
+  private boolean hasLaterMarkers(DataFile file) {
+    long addedVersion = file.getAttributes().addedVersion().orElse(0);
+    return addedVersion > query.version()
+        && trackedVersions != null
+        && !trackedVersions.contains(addedVersion)
+        && MarkerFiles.isMarkerFile(file);
   }
 
   private void addDigests(DataFile file) {

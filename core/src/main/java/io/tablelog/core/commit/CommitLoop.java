@@ -18,6 +18,7 @@ import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.LogWriter;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
+import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.service.RequestClass;
@@ -62,7 +63,9 @@ public final class CommitLoop {
   private final LockQueue locks;
   private final LockCall.Context lockContext;
   private final DelayedCommits delayed;
-  private final AppendsBehindGroups appends;
+  private final WaitingSuccessors successors;
+  private final AnnouncedCommits announced;
+  private final PartStore parts;
   private final Pacing pacing;
   private final InboxReader inboxReader;
   private final InboxWriter inboxWriter;
@@ -98,7 +101,10 @@ public final class CommitLoop {
     this.loop = MoreExecutors.newSequentialExecutor(scheduler);
     this.locks = locks;
     this.delayed = new DelayedCommits(scheduler, loop, locks.getDelays(), this::enqueueCommit);
-    this.appends = new AppendsBehindGroups(scheduler, loop, this::enqueueCommit);
+    this.parts = history.getParts();
+    this.successors = new WaitingSuccessors(scheduler, loop);
+    this.announced =
+        new AnnouncedCommits(scheduler, loop, this::enqueueCommit, successors::watchAttempt);
     this.pacing = new Pacing(serverAddress, scheduler, isStoreThrottled);
     this.inboxReader =
         new InboxReader(store, follower, log, pacing, scheduler, loop, this::startCommit);
@@ -134,7 +140,11 @@ public final class CommitLoop {
       CommitRequest request, RequestContext context) {
     PendingCommit pending = new PendingCommit(request, context);
     startCommit(pending);
-    return pending.response;
+    if (!request.hasSequencing()) {
+      return pending.response;
+    }
+    successors.watchAttempt(pending);
+    return pending.response.thenApply(announced::addAnnouncements);
   }
 
   /** Describes the locks in this loop's memory. */
@@ -175,7 +185,7 @@ public final class CommitLoop {
   private void enqueueCommit(PendingCommit pending) {
     if (RequestClass.classifyCommit(pending.request) == RequestClass.RENEWAL
         || pending.request.getLockLeaseId() != 0
-        || AppendsBehindGroups.isReadingGroup(pending)) {
+        || pending.request.hasSequencing()) {
       queue.addFirst(pending);
     } else {
       queue.addLast(pending);
@@ -256,7 +266,13 @@ public final class CommitLoop {
     }
     try {
       Round round =
-          new Round(state, scheduler.getWallTime().toEpochMilli(), batches, locks.getDelays(), log);
+          new Round(
+              state,
+              scheduler.getWallTime().toEpochMilli(),
+              batches,
+              locks.getDelays(),
+              log,
+              parts);
       if (!fillRound(round, state, decided) || round.isEmpty()) {
         grantLocks();
         loop.execute(this::startRound);
@@ -339,7 +355,7 @@ public final class CommitLoop {
   private boolean fillRound(Round round, TableState state, List<Decided> decided) {
     sortQueueByPriority();
     delayed.drainTo(queue);
-    appends.startRound();
+
     List<PendingCommit> deferred = Pacing.deferLargeRequests(queue);
     try {
       while (!queue.isEmpty() && !round.isFull()) {
@@ -350,7 +366,7 @@ public final class CommitLoop {
         }
         queue.remove();
         pending.needsOnlyAnswer = false;
-        if (appends.tryDelayAppend(pending)) {
+        if (announced.tryDelayAppend(pending)) {
           // The group that it waits for may need the next lock.
           locks.getDelays().recordDecision(pending.request);
           continue;
@@ -364,8 +380,9 @@ public final class CommitLoop {
           failCommits(List.of(pending), failure);
           return false;
         }
-        if (decision instanceof Answer answer) {
-          appends.recordAnswer(pending, answer, queue);
+        announced.recordDecision(pending, decision, queue);
+        if (decision instanceof Decision.Response answer && answer.response().hasAccepted()) {
+          successors.releaseSuccessors(pending.getRequestId(), queue);
         }
         if (decision instanceof Answer answer && round.isEmpty()) {
           admission.answerWithoutWrite(pending, answer, state);
@@ -373,6 +390,8 @@ public final class CommitLoop {
           decided.add(new Decided(pending, answer));
         } else if (decision instanceof Decision.Delayed delay) {
           delayCommit(pending, delay.cause());
+        } else if (decision instanceof Decision.AwaitsAttempts awaited) {
+          successors.addSuccessor(pending, awaited.requestIds());
         } else if (decision == Postponed.NEEDS_NEXT_ROUND) {
           pending.recordPostponement();
           deferred.add(pending);

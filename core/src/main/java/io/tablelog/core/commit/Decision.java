@@ -8,6 +8,7 @@ import io.tablelog.core.lock.CommitDelays;
 import io.tablelog.core.message.Accepted;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.Refusal;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** What one round does with a request. */
@@ -24,6 +25,9 @@ sealed interface Decision {
 
   /** A lock or a reservation covers the request. */
   record Delayed(CommitDelays.Delay cause) implements Decision {}
+
+  /** The request follows attempts with these request ids, which have not been accepted. */
+  record AwaitsAttempts(List<Long> requestIds) implements Decision {}
 
   /** An answer, which holds once the state that it rests on is durable and was the head. */
   sealed interface Answer extends Decision {

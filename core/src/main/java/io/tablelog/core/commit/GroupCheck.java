@@ -182,7 +182,9 @@ final class GroupCheck {
           MigrationSources.findAdoptedBatch(
               key.toBuilder().setBatchNumber(position).build(), state.getHeader());
     }
-    if (highest != null && !predecessor.getIsUpperBound()) {
+    if (highest != null
+        && !predecessor.getIsUpperBound()
+        && !pending.precedingVersions.contains(highest.getVersion())) {
       maxPredecessorVersion = Math.max(maxPredecessorVersion, highest.getVersion());
     }
     return Predecessors.checkPredecessor(key, predecessor, highest);

@@ -44,8 +44,17 @@ import org.jspecify.annotations.Nullable;
  * loop, which then checks only the entries that landed since.
  */
 public final class HistoryChecker {
-  /** The outcome of checking a request against the log up to one object. */
-  record Result(long sequence, long version, @Nullable Refusal refusal) {}
+  /**
+   * The outcome of checking a request against the log up to one object.
+   *
+   * @param missingFiles for an {@link AttemptChain}, the removed files that {@code version} lacks
+   */
+  record Result(
+      long sequence, long version, @Nullable Refusal refusal, List<DataFile> missingFiles) {
+    Result(long sequence, long version, @Nullable Refusal refusal) {
+      this(sequence, version, refusal, List.of());
+    }
+  }
 
   private final LogFollower follower;
   private final HeadProbe probe;
@@ -114,13 +123,43 @@ public final class HistoryChecker {
         unused ->
             follower.runWithRecovery(
                 state ->
-                    findRefusal(request, commit, state, previous)
-                        .thenApply(
-                            refusal ->
-                                new Result(
-                                    state.getSequence(),
-                                    state.getVersion(),
-                                    refusal.orElse(null)))));
+                    AttemptChain.isChained(request)
+                        ? prepareChain(request, commit, state)
+                        : findRefusal(request, commit, state, previous)
+                            .thenApply(
+                                refusal ->
+                                    new Result(
+                                        state.getSequence(),
+                                        state.getVersion(),
+                                        refusal.orElse(null)))));
+  }
+
+  /** Does the reads for an {@link AttemptChain}, whose round checks all entries. */
+  private static CompletableFuture<Result> prepareChain(
+      CommitRequest request, LoadedCommit commit, TableState state) {
+    checkReadVersion(request, state);
+    return state
+        .files()
+        .findMissing(ImmutableList.copyOf(commit.getFiles().getRemoved()))
+        .thenCombine(
+            checkAddedStatistics(request, commit, state),
+            (missing, unused) ->
+                new Result(state.getSequence(), state.getVersion(), null, missing));
+  }
+
+  private static void checkReadVersion(CommitRequest request, TableState state) {
+    long readVersion = request.getReadVersion();
+    long incarnation = CompoundCommits.getReadIncarnation(request);
+    requireCondition(
+        readVersion >= incarnation && readVersion <= state.getVersion(),
+        "readVersion=%d is not a version of incarnation=%d; the head is version %d",
+        readVersion,
+        incarnation,
+        state.getVersion());
+  }
+
+  PartStore getParts() {
+    return parts;
   }
 
   private CompletableFuture<Optional<Refusal>> checkEarly(
@@ -225,12 +264,7 @@ public final class HistoryChecker {
     }
     long incarnation = CompoundCommits.getReadIncarnation(request);
     Entry entry = commit.record().getEntry();
-    requireCondition(
-        readVersion >= incarnation && readVersion <= state.getVersion(),
-        "readVersion=%d is not a version of incarnation=%d; the head is version %d",
-        readVersion,
-        incarnation,
-        state.getVersion());
+    checkReadVersion(request, state);
     Refusal dropped = RecordRules.checkIncarnation(incarnation, state.getHeader());
     if (dropped != null) {
       return completedFuture(Optional.of(dropped));

@@ -1,6 +1,7 @@
 package io.tablelog.core.commit;
 
 import io.tablelog.core.format.BatchKey;
+import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.GroupMember;
 import io.tablelog.core.format.InboxReceipt;
@@ -15,6 +16,7 @@ import io.tablelog.core.state.EntryBatches;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +48,11 @@ final class PendingCommit {
 
   Wait wait = Wait.NOT_STARTED;
 
-  /** Whether the request has had its one wait in {@link AppendsBehindGroups}. */
-  boolean hasWaitedForGroup;
+  /** The end of the request's one wait in {@link WaitingSuccessors}, once that has started. */
+  @Nullable Long successorDeadlineNanos;
+
+  /** The versions that the request's preceding attempts had in its last round. */
+  Set<Long> precedingVersions = Set.of();
 
   /** The stored form of another writer's request, or null if this process has the caller. */
   final @Nullable InboxRequest inboxRequest;
@@ -81,6 +86,17 @@ final class PendingCommit {
     this.context = RequestContext.NONE;
     this.inboxRequest = stored;
     this.inboxCopy = new InboxCopy(stored.getId(), baseSequence);
+  }
+
+  long getRequestId() {
+    return request.getRecord().getEntry().getRequestId();
+  }
+
+  boolean isBlindAppend() {
+    DataChange change = request.getRecord().getEntry().getData();
+    return request.getReadPredicatesCount() == 0
+        && change.getAdded().getFileCount() > 0
+        && change.getRemoved().getFileCount() == 0;
   }
 
   void recordPostponement() {

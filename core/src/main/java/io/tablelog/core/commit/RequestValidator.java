@@ -57,6 +57,7 @@ final class RequestValidator {
       validateDefinitionChange(request);
     }
     NamingRules.validateRequest(request);
+    AttemptChain.validateRequest(request);
     if (request.hasLock()) {
       validateLock(request.getLock(), record);
     }

@@ -25,8 +25,10 @@ import io.tablelog.core.log.LogFile;
 import io.tablelog.core.log.LogReader;
 import io.tablelog.core.log.RetentionObjects;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.InboxRequest;
 import io.tablelog.core.message.Refusal;
+import io.tablelog.core.part.PartStore;
 import io.tablelog.core.runtime.LazyValues;
 import io.tablelog.core.service.ServiceException;
 import io.tablelog.core.state.ControlState;
@@ -62,6 +64,7 @@ final class Round {
   private final BatchTracker batches;
   private final CommitDelays delays;
   private final LogReader log;
+  private final PartStore parts;
   private final StateTransition transition;
   private final List<LogRecord> records = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
@@ -73,7 +76,13 @@ final class Round {
   private int byteCount;
 
   Round(
-      TableState state, long wallTimeMs, BatchTracker batches, CommitDelays delays, LogReader log) {
+      TableState state,
+      long wallTimeMs,
+      BatchTracker batches,
+      CommitDelays delays,
+      LogReader log,
+      PartStore parts) {
+    this.parts = parts;
     this.state = state;
     this.batches = batches;
     this.delays = delays;
@@ -169,7 +178,7 @@ final class Round {
     if (answer.response().hasRefusal() && refusal.getReason() == Refusal.Reason.CONFLICT) {
       delays.recordConflict(
           new CommitFootprint(pending.request, commit), refusal.getVersion(), pending.response);
-    } else {
+    } else if (!isFollowedBySameWriter(pending.request, answer.response())) {
       delays.recordDecision(pending.request);
     }
   }
@@ -198,11 +207,20 @@ final class Round {
       return Postponed.NEEDS_PREPARATION;
     }
     Decision earlyDecision = checkBatch(pending);
+    AttemptChain chain = null;
+    if (earlyDecision == null && AttemptChain.isChained(pending.request)) {
+      chain = new AttemptChain(pending.request, state, entries, log);
+      earlyDecision = chain.resolveRequest(pending, parts);
+      commit = requireNonNull(pending.loaded);
+    }
     if (earlyDecision == null) {
       earlyDecision = checkRules(pending, commit);
     }
     if (earlyDecision == null && HistoryChecker.isNeeded(commit)) {
-      earlyDecision = checkConflicts(commit.readSet(), pending.historyCheck);
+      earlyDecision =
+          chain == null
+              ? checkConflicts(commit.readSet(), pending.historyCheck)
+              : checkChain(chain, commit, pending.historyCheck);
     }
     if (earlyDecision == null
         && commit.record().hasRetain()
@@ -213,6 +231,13 @@ final class Round {
       earlyDecision = checkLocks(pending, commit);
     }
     return earlyDecision != null ? earlyDecision : acceptRequest(pending.request, commit);
+  }
+
+  /** The attempts of a chain share one right to a redo, which ends with the last. */
+  private static boolean isFollowedBySameWriter(CommitRequest request, CommitResponse response) {
+    return response.hasAccepted()
+        ? request.getKeepsLock()
+        : response.getRefusal().getReason() == Refusal.Reason.ATTEMPT_MISSING;
   }
 
   private @Nullable Decision checkBatch(PendingCommit pending) {
@@ -285,8 +310,21 @@ final class Round {
     return checkEntries(readSet, entries, Postponed.NEEDS_NEXT_ROUND);
   }
 
+  private static @Nullable Decision checkChain(
+      AttemptChain chain, LoadedCommit commit, HistoryChecker.@Nullable Result checked) {
+    if (checked == null) {
+      return Postponed.NEEDS_PREPARATION;
+    }
+    Decision conflict =
+        checkEntries(
+            commit.readSet(),
+            chain.listOtherEntries(),
+            AttemptChain.refuseChain("another entry's files are not in memory"));
+    return conflict != null ? conflict : chain.checkRemovals(commit, checked.missingFiles());
+  }
+
   private static @Nullable Decision checkEntries(
-      ReadSet readSet, List<Entry> entries, Postponed ifUndecided) {
+      ReadSet readSet, List<Entry> entries, Decision ifUndecided) {
     for (Entry entry : entries) {
       if (readSet.needsAnyPart(entry.getData())) {
         return ifUndecided;

@@ -3,7 +3,6 @@ package io.tablelog.core.engine;
 import io.tablelog.core.checkpoint.StateLoader;
 import io.tablelog.core.commit.CommitLoop;
 import io.tablelog.core.commit.HistoryChecker;
-import io.tablelog.core.commit.UpcomingFiles;
 import io.tablelog.core.format.Baseline;
 import io.tablelog.core.format.BatchRecord;
 import io.tablelog.core.format.CheckpointReference;
@@ -77,7 +76,7 @@ public final class TableEngine implements TableBackend {
   private final HeadProbe probe;
   private final VersionResolver versions;
   private final HistoryChecker history;
-  private final UpcomingFiles upcomingFiles = new UpcomingFiles();
+
   private final StoreCheckQueue storeChecks;
   private final CommitLoop commitLoop;
   private final Checkpointer checkpointer;
@@ -184,7 +183,7 @@ public final class TableEngine implements TableBackend {
     return serveRequest(() -> enqueueCommit(request, context).thenCompose(this::confirmDuplicate))
         .thenApply(
             response ->
-                upcomingFiles.completeResponse(request, response).toBuilder()
+                response.toBuilder()
                     .setEnforcesDefinitionVersion(request.hasRequiredDefinitionVersion())
                     .build())
         .thenCompose(

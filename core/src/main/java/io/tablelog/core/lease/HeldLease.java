@@ -24,6 +24,8 @@ public final class HeldLease {
   public enum Kind {
     /** Shared by appends. It stays open between users, until it is retired or nearly expired. */
     SHARED,
+    /** Like {@link #SHARED}, for the entries of a sequencer. */
+    SEQUENCER,
     /** Pins the current version, and closes with its last user. */
     TRANSACTION,
     /** Outlives the process: ending it only stops the renewal. */
@@ -74,7 +76,7 @@ public final class HeldLease {
     this.timeout = timeout;
     this.opening = opening;
     this.renewedNanos = sentNanos;
-    this.retired = kind != Kind.SHARED;
+    this.retired = kind != Kind.SHARED && kind != Kind.SEQUENCER;
   }
 
   /**
@@ -118,6 +120,11 @@ public final class HeldLease {
     if (sentNanos - renewedNanos > 0) {
       renewedNanos = sentNanos;
     }
+  }
+
+  /** Returns whether the lease has been released, or is known to be closed. */
+  public synchronized boolean hasEnded() {
+    return ended;
   }
 
   /** Records that the log has closed the lease. */

@@ -121,6 +121,7 @@ public final class LeaseManager {
         .setKind(
             switch (kind) {
               case SHARED -> LeaseHolder.Kind.APPEND;
+              case SEQUENCER -> LeaseHolder.Kind.SEQUENCER;
               case TRANSACTION -> LeaseHolder.Kind.TRANSACTION;
               case DURABLE -> LeaseHolder.Kind.DURABLE;
             })

@@ -21,6 +21,7 @@ public final class RotatingLease {
   private final LeaseManager manager;
   private final LeaseTarget target;
   private final Duration timeout;
+  private final HeldLease.Kind kind;
   private final String label;
   private @Nullable HeldLease current;
   private @Nullable CompletableFuture<HeldLease> opening;
@@ -33,6 +34,17 @@ public final class RotatingLease {
 
   /** {@code label} follows the owner of each lease. */
   public RotatingLease(LeaseManager manager, LeaseTarget target, Duration timeout, String label) {
+    this(manager, target, HeldLease.Kind.SHARED, timeout, label);
+  }
+
+  /** {@code kind} is one whose lease stays open between its users. */
+  public RotatingLease(
+      LeaseManager manager,
+      LeaseTarget target,
+      HeldLease.Kind kind,
+      Duration timeout,
+      String label) {
+    this.kind = kind;
     this.label = label;
     this.scheduler = target.scheduler();
     this.manager = manager;
@@ -63,8 +75,7 @@ public final class RotatingLease {
                 lease -> lease.tryAddWaitingUser() ? completedFuture(lease) : acquireLease());
     if (startsOpening) {
       var unused =
-          Futures.callOperation(
-                  () -> manager.openLease(target, HeldLease.Kind.SHARED, timeout, label))
+          Futures.callOperation(() -> manager.openLease(target, kind, timeout, label))
               .whenComplete((lease, failure) -> finishOpening(successor, lease, failure));
     }
     return result;
@@ -72,6 +83,20 @@ public final class RotatingLease {
 
   public synchronized boolean isCurrentLease(long leaseId) {
     return current != null && current.getId() == leaseId;
+  }
+
+  /** Closes the current lease after its last user. The future never fails. */
+  public CompletableFuture<Void> retireLease() {
+    HeldLease retired;
+    synchronized (this) {
+      retired = current;
+      current = null;
+    }
+    if (retired == null || !retired.tryAddWaitingUser()) {
+      return completedFuture(null);
+    }
+    retired.retireLease();
+    return retired.removeUser();
   }
 
   private boolean isRotationDue() {

@@ -116,6 +116,7 @@ public enum FormatFeature {
           || (feature == BATCH_GROUPS && exemptsGroups(request.getRecord().getRenewLease()))
           || (feature == EARLIER_PINS
               && request.getRecord().getRenewLease().hasEarlierPinnedVersion())
+          || (feature == ATTEMPT_CHAINS && request.getSequencing().getPrecedingAttemptsCount() > 0)
           || (feature == FENCE && request.getRecord().hasFence())
           || request.getRequiredFeaturesList().contains(feature.storedName)) {
         features.add(feature);

@@ -4,24 +4,18 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import io.tablelog.client.Append;
 import io.tablelog.client.BatchGroups;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.client.Committed;
-import io.tablelog.client.DefinitionCheck;
-import io.tablelog.client.FileAllocator;
 import io.tablelog.client.GroupRefusedException;
 import io.tablelog.client.GroupedBatch;
 import io.tablelog.client.Table;
-import io.tablelog.core.file.DataFile;
 import io.tablelog.core.runtime.Scheduler;
 import io.tablelog.core.runtime.SystemScheduler;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.parquet.store.Transfers;
-import io.tablelog.parquet.write.TableWriter;
-import io.tablelog.parquet.write.WriterOptions;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,9 +28,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
 /**
- * Commits the small appends of one table in groups, with one file for each partition and group. It
- * reads no rows, so it neither conflicts with change batches nor waits for their index.
- * Thread-safe.
+ * Commits the small appends of one table in groups, with one file for each partition and group.
+ * While the table also gets change batches, each group takes a position in the order of its {@link
+ * Sequencer}. Thread-safe.
  */
 final class AppendCombiner {
   /**
@@ -169,14 +163,16 @@ final class AppendCombiner {
     if (members.isEmpty()) {
       return;
     }
-    try (Append write = table.beginAppend()) {
-      List<DataFile> files = writeFiles(definition, members, write.getFileAllocator());
-      write.addFiles(files);
-      write.setDefinitionCheck(DefinitionCheck.requireDefinition(definition));
-      Committed committed =
-          Transfers.awaitResult(
-              BatchGroups.commitAppend(write, Lists.transform(members, WaitingAppend::member)));
-      JobResult result = JobResult.createResult(committed, files, List.of(), 1);
+    AppendGroup group =
+        new AppendGroup(
+            definition,
+            Lists.transform(members, member -> member.content().rows()),
+            Lists.transform(members, WaitingAppend::member));
+    try {
+      JobResult result =
+          SharedSequencers.findSequencer(table)
+              .flatMap(sequencer -> Transfers.awaitResult(sequencer.submitAppends(group)))
+              .orElseGet(() -> group.commitDirectly(table));
       members.forEach(member -> member.outcome().complete(result));
     } catch (GroupRefusedException refusal) {
       refusal
@@ -189,22 +185,6 @@ final class AppendCombiner {
           .forEach((index, failure) -> members.get(index).outcome().completeExceptionally(failure));
     } catch (CommitConflictException changedDefinition) {
       members.forEach(AppendCombiner::rejectDefinition);
-    }
-  }
-
-  private List<DataFile> writeFiles(
-      TableDefinition definition, List<WaitingAppend> members, FileAllocator allocator) {
-    try (TableWriter writer =
-        new TableWriter(
-            definition, table.getObjectStore(), allocator::allocatePath, WriterOptions.DEFAULT)) {
-      writer.shareMemoryLimit();
-      writer.setSmallFileListener(
-          (file, content) -> SharedSequencers.indexFile(table, definition, file, content));
-      for (WaitingAppend member : members) {
-        writer.writeBatch(member.content().rows());
-        NewRowWriter.checkPartitionCount(writer);
-      }
-      return writer.finishFiles();
     }
   }
 

@@ -1,7 +1,6 @@
 package io.tablelog.sequencer;
 
 import com.google.common.base.Throwables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.tablelog.client.BatchId;
 import io.tablelog.client.GroupedBatch;
@@ -26,6 +25,9 @@ final class BatchQueue {
 
   private final Deque<WaitingBatch> batches = new ArrayDeque<>();
 
+  /** The members of earlier groups, of which some are undecided. */
+  private final List<WaitingBatch> taken = new ArrayList<>();
+
   /** For each batch that no group has had yet, the value of {@link #groupCount} at its arrival. */
   private final IdentityHashMap<WaitingBatch, Long> arrivalCounts = new IdentityHashMap<>();
 
@@ -42,9 +44,9 @@ final class BatchQueue {
     batches.add(batch);
   }
 
-  /** Undoes the last {@link #takeGroup}, which returned {@code group}. */
-  void returnGroup(List<WaitingBatch> group) {
-    Lists.reverse(group).forEach(batches::push);
+  /** Returns the batches that no group has taken. */
+  List<WaitingBatch> listBatches() {
+    return List.copyOf(batches);
   }
 
   boolean isEmpty() {
@@ -52,16 +54,24 @@ final class BatchQueue {
   }
 
   /**
-   * Removes the first batch, and those after it that fit one group. A copy of a member, or a lower
-   * batch of its writer, stays for the next group, with that writer's later batches.
+   * Removes the first batch, and those after it that fit one group. A copy of an undecided batch,
+   * or a lower batch of its writer, stays for a later group, with that writer's later batches. So
+   * the result may be empty.
    *
    * @param fitsMemory tests the sum of the members' {@link WaitingBatch#estimateWorkingByteCount}
    */
   List<WaitingBatch> takeGroup(LongPredicate fitsMemory) {
     failTimedOutBatches();
+    batches.removeIf(batch -> batch.outcome().isDone() && arrivalCounts.remove(batch) != null);
+    taken.removeIf(batch -> batch.outcome().isDone());
     List<WaitingBatch> group = new ArrayList<>();
     Set<BatchId> ids = new HashSet<>();
     Map<String, Long> highestNumbers = new HashMap<>();
+    for (WaitingBatch batch : taken) {
+      BatchId id = batch.member().getBatch();
+      ids.add(id.withSourceId(""));
+      highestNumbers.merge(id.writerId(), id.batchNumber(), Math::max);
+    }
     Set<String> deferredWriters = new HashSet<>();
     Deque<WaitingBatch> deferred = new ArrayDeque<>();
     long changeCount = 0;
@@ -95,10 +105,11 @@ final class BatchQueue {
       group.add(batches.remove());
     }
     deferred.forEach(batches::push);
-    if (!group.isEmpty() && arrivalCounts.containsKey(group.get(0))) {
+    if (!group.isEmpty()) {
       watchGroup(++groupCount, group.get(0));
     }
     group.forEach(arrivalCounts::remove);
+    taken.addAll(group);
     return group;
   }
 

@@ -98,6 +98,11 @@ final class KeyState {
     return lastUpsert != null;
   }
 
+  /** Returns the id that the new row keeps, or {@link StoredRow#NO_ROW_ID}. */
+  long getRowId() {
+    return oldRow == null ? StoredRow.NO_ROW_ID : oldRow.rowId();
+  }
+
   boolean deletesStoredRows() {
     return hasNewRow() || deleteRows != null;
   }

@@ -1,41 +1,30 @@
 package io.tablelog.sequencer;
 
-import com.google.common.collect.Sets;
 import io.tablelog.client.LeaseClosedException;
 import io.tablelog.client.LeaseInfo;
 import io.tablelog.client.Table;
 import io.tablelog.core.runtime.Futures;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A sequencer's undecided batches that name a lease. A client closes that lease after a timeout.
- * Its batch would then cost a group a round, and keep the writer's later batches out of that group.
- * Thread-safe.
+ * Finds the queued batches whose client has closed their lease after a timeout. Each would cost a
+ * group an attempt, and keep the writer's later batches out of that group.
  */
 final class LeasedBatches {
   private static final Logger LOG = LoggerFactory.getLogger(LeasedBatches.class);
 
-  private final Set<WaitingBatch> undecided =
-      Collections.synchronizedSet(Sets.newIdentityHashSet());
+  private LeasedBatches() {}
 
-  void addBatch(WaitingBatch batch) {
-    if (batch.member().getLeaseId() != 0) {
-      undecided.add(batch);
-      var unused = batch.outcome().whenComplete((result, failure) -> undecided.remove(batch));
-    }
-  }
-
-  /** Fails each batch whose lease is closed, as the log would. No commit may be in progress. */
-  void failAbandonedBatches(Table table) {
+  /** Fails each batch whose lease is closed, as the log would. No group may have them. Blocks. */
+  static void failAbandonedBatches(Table table, List<WaitingBatch> batches) {
     Map<Long, List<WaitingBatch>> batchesByLeaseId =
-        List.copyOf(undecided).stream()
+        batches.stream()
+            .filter(batch -> batch.member().getLeaseId() != 0)
             .collect(Collectors.groupingBy(batch -> batch.member().getLeaseId()));
     if (batchesByLeaseId.isEmpty()) {
       return;

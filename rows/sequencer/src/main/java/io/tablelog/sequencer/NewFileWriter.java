@@ -14,6 +14,7 @@ import io.tablelog.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.IntPredicate;
 
 /**
  * Writes the new rows and the markers of applied changes, and passes their files to {@code index}.
@@ -27,6 +28,16 @@ record NewFileWriter(
     boolean limitsPartitions) {
   /** Returns the uploaded files. The caller must await the upload of {@code vectors}. */
   List<DataFile> writeFiles(GroupChanges changes, DeletionVectorWriter vectors, long timeMs) {
+    return writeFiles(changes, keyNumber -> true, new long[0], vectors, timeMs);
+  }
+
+  /** Like the other form, with all markers, but only the rows whose key {@code isWritten}. */
+  List<DataFile> writeFiles(
+      GroupChanges changes,
+      IntPredicate isWritten,
+      long[] reservedIds,
+      DeletionVectorWriter vectors,
+      long timeMs) {
     TableDefinition definition = changes.getDefinition();
     WriterOptions options =
         writerOptions.withTargetByteCount(TableProperties.getTargetByteCount(definition));
@@ -34,14 +45,14 @@ record NewFileWriter(
     try (var writer =
         new TableWriter(definition, store, allocator::allocatePath, options.withLineage(true))) {
       writer.setSmallFileListener((file, content) -> index.addFile(definition, file, content));
-      new NewRowWriter(changes, writer, limitsPartitions).writeRows(reader);
+      new NewRowWriter(changes, writer, reservedIds, limitsPartitions).writeRows(reader, isWritten);
       writer.finishOpenFiles();
       if (changes.hasSequenceColumn()) {
         try (var markers = MarkerWriter.createForKeys(definition, store, allocator, options)) {
           writeMarkers(changes, markers);
           files.addAll(markers.finishFiles(vectors, timeMs));
         }
-        index.prefetchFiles(files);
+        var unusedLoad = index.prefetchFiles(files, store);
       }
       var unused = vectors.uploadVectors();
       files.addAll(writer.finishFiles());

@@ -10,6 +10,7 @@ import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.Field;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.parquet.batch.ColumnVector;
+import io.tablelog.parquet.batch.LongVector;
 import io.tablelog.parquet.batch.ParallelColumns;
 import io.tablelog.parquet.batch.RowBatch;
 import io.tablelog.parquet.copy.RowOrder;
@@ -19,11 +20,14 @@ import io.tablelog.parquet.store.WorkingMemory;
 import io.tablelog.parquet.write.TableWriter;
 import io.tablelog.sequencer.index.StoredRow;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +59,15 @@ final class NewRowWriter {
   /** For each column of the table, its index in a change batch. */
   private final int[] batchColumns;
 
-  /** {@code writer} must write the lineage columns. */
-  NewRowWriter(GroupChanges changes, TableWriter writer, boolean limitsPartitions) {
+  private final PrimitiveIterator.OfLong reservedIds;
+
+  /**
+   * {@code writer} must write the lineage columns. The inserted rows get {@code reservedIds}, and
+   * then the ids that their commit assigns.
+   */
+  NewRowWriter(
+      GroupChanges changes, TableWriter writer, long[] reservedIds, boolean limitsPartitions) {
+    this.reservedIds = Arrays.stream(reservedIds).iterator();
     this.changes = changes;
     this.limitsPartitions = limitsPartitions;
     this.writer = writer;
@@ -68,12 +79,15 @@ final class NewRowWriter {
             .toArray();
   }
 
-  void writeRows(TableReader reader) {
+  void writeRows(TableReader reader, IntPredicate isWritten) {
 
     List<KeyState> completeRows = new ArrayList<>();
     Map<DataFile, Map<Integer, KeyState>> partialRows = new TreeMap<>();
     // Sorted keys compress better, and give a lookup narrow page bounds.
     for (int keyNumber : sortKeys()) {
+      if (!isWritten.test(keyNumber)) {
+        continue;
+      }
       KeyState state = changes.getState(keyNumber);
       if (state.hasNewRow() && state.keepsOldValues()) {
         StoredRow old = requireNonNull(state.findOldRow());
@@ -204,12 +218,16 @@ final class NewRowWriter {
           batchColumns.length,
           column -> copyColumn(column, states, oldValues, oldStart, output.getColumn(column)));
     }
+    LongVector rowIds = (LongVector) output.getColumn(batchColumns.length);
     for (KeyState state : states) {
       // The commit replaces a null with a new row id, and with its own version.
-      StoredRow old = state.findOldRow();
-      output
-          .getColumn(batchColumns.length)
-          .appendObject(old == null || old.rowId() == StoredRow.NO_ROW_ID ? null : old.rowId());
+      if (state.getRowId() != StoredRow.NO_ROW_ID) {
+        rowIds.appendLong(state.getRowId());
+      } else if (reservedIds.hasNext()) {
+        rowIds.appendLong(reservedIds.nextLong());
+      } else {
+        rowIds.appendNull();
+      }
       output.getColumn(batchColumns.length + 1).appendNull();
     }
     output.finishRows(states.size());

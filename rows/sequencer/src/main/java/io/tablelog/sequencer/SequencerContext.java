@@ -7,13 +7,4 @@ import io.tablelog.sequencer.index.KeyIndex;
 
 /** What the groups of one sequencer share. */
 record SequencerContext(
-    Table table,
-    FileStores fileStores,
-    WriterOptions writerOptions,
-    KeyIndex index,
-    ProgressTracker progress) {
-  SequencerContext(
-      Table table, FileStores fileStores, WriterOptions writerOptions, KeyIndex index) {
-    this(table, fileStores, writerOptions, index, new ProgressTracker());
-  }
-}
+    Table table, FileStores fileStores, WriterOptions writerOptions, KeyIndex index) {}

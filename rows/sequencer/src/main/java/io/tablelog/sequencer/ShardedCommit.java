@@ -33,6 +33,7 @@ import io.tablelog.parquet.deletion.DeletionVectorReader;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
 import io.tablelog.parquet.store.TaskUploads;
 import io.tablelog.parquet.store.Transfers;
+import io.tablelog.sequencer.pipeline.Edits;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -130,7 +131,7 @@ public final class ShardedCommit {
   private final class Rounds extends BlockingJob<Committed> {
     private final GroupedBatch member;
     private final Runnable checkInput;
-    private GroupEdits edits = GroupEdits.NONE;
+    private Edits edits = Edits.NONE;
 
     Rounds(GroupedBatch member, Runnable checkInput) {
       super(transaction);
@@ -199,7 +200,7 @@ public final class ShardedCommit {
     }
   }
 
-  private GroupEdits applyShards() {
+  private Edits applyShards() {
     TableDefinition definition = selectKey.apply(transaction.getDefinition());
     if (!definition.equals(appliedDefinition)) {
       predicates = shards.runTasks(shardIndexes, shard -> shard.computePredicate(definition));
@@ -234,7 +235,7 @@ public final class ShardedCommit {
   }
 
   /** Combines the outputs, several of which may delete rows of one file. */
-  private GroupEdits uploadVectors(TableDefinition definition, List<DataFile> files, long timeMs) {
+  private Edits uploadVectors(TableDefinition definition, List<DataFile> files, long timeMs) {
     List<DataFile> added = new ArrayList<>();
     Map<String, RoaringBitmap> positionsByPath = new HashMap<>();
     for (ChangeShard.Output output : outputs.values()) {
@@ -276,6 +277,6 @@ public final class ShardedCommit {
       }
     }
     Transfers.awaitResult(writer.uploadVectors());
-    return new GroupEdits(removed, added);
+    return new Edits(removed, added);
   }
 }

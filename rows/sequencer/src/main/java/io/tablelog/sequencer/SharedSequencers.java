@@ -3,8 +3,6 @@ package io.tablelog.sequencer;
 import io.tablelog.client.Catalog;
 import io.tablelog.client.GroupedBatch;
 import io.tablelog.client.Table;
-import io.tablelog.core.file.DataFile;
-import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.write.WriterOptions;
@@ -12,6 +10,7 @@ import io.tablelog.sequencer.index.IndexMemory;
 import io.tablelog.sequencer.index.KeyIndex;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The sequencers of this process: one for each table of a catalog, until it becomes idle. */
@@ -36,13 +35,9 @@ final class SharedSequencers {
     return getSequencer(table, environment).warmUp(changes);
   }
 
-  /** Passes an appended file to the table's sequencer, if it has one. */
-  static synchronized void indexFile(
-      Table table, TableDefinition definition, DataFile file, byte[] content) {
-    Sequencer sequencer = SEQUENCERS.get(createKey(table));
-    if (sequencer != null) {
-      sequencer.indexFile(definition, file, content);
-    }
+  /** Returns the table's sequencer, if it has one. */
+  static synchronized Optional<Sequencer> findSequencer(Table table) {
+    return Optional.ofNullable(SEQUENCERS.get(createKey(table)));
   }
 
   static synchronized boolean hasProgressSince(Table table, long sinceNanos) {

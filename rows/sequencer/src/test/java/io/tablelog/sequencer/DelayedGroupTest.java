@@ -104,9 +104,9 @@ final class DelayedGroupTest {
   }
 
   @Test
-  void addsTheBatchesThatArrivedWhileAGroupWaitedBesideConstantWriters() {
+  void commitsTheBatchesThatArrivedWhileAGroupWaitedDirectlyAfterIt() {
     try (Sequencer sequencer = createSequencer(reserved)) {
-      // After these interleaved writes, the sequencer prepares no group ahead.
+
       for (int batchNumber = 1; batchNumber <= 4; batchNumber++) {
         KeyedTable.of(reserved).commitBatch(createBatch(2, 0), BatchId.of("other", batchNumber));
         submitBatch(sequencer, 1, batchNumber).join();
@@ -125,7 +125,7 @@ final class DelayedGroupTest {
         commitConflictingBatch(holder, 1);
       }
 
-      assertThat(second.join().version()).isEqualTo(first.join().version());
+      assertThat(second.join().version()).isEqualTo(first.join().version() + 1);
     }
     assertThat(KeyedTable.of(reserved).lookUpRows(Map.of("id", 0)))
         .containsExactly(Map.of("id", 0L, "value", 6L));
@@ -275,20 +275,16 @@ final class DelayedGroupTest {
   }
 
   private void commitConflictingBatch(Transaction holder, int changeCount) {
-    WaitingBatch batch =
-        new WaitingBatch(
-            createBatch(changeCount, 0),
-            GroupedBatch.of(BatchId.of("holder", 0), Sequencer.OPERATION),
-            new CompletableFuture<>());
-    try (GroupCommit commit =
-        new GroupCommit(
-            createContext(reserved),
-            holder,
-            new InterleavedWrites(),
-            groupMemory.allocateBytes(0),
-            List.of(batch))) {
-      assertThat(commit.commitBatches(edits -> {})).isNotEmpty();
+    try (TableWriter writer =
+        new TableWriter(
+            DEFINITION,
+            reserved.getObjectStore(),
+            holder.getFileAllocator()::allocatePath,
+            WriterOptions.DEFAULT)) {
+      writer.writeBatch(createBatch(changeCount, 0).getRows());
+      holder.addFiles(writer.finishFiles());
     }
+    holder.commitBatch(BatchId.of("holder", 0));
   }
 
   private Sequencer createSequencer(Table table) {

@@ -9,6 +9,8 @@ import java.time.InstantSource;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
@@ -30,6 +32,22 @@ final class ObservedStore {
   private final CompletableFuture<Void> readStart = new CompletableFuture<>();
   private volatile CompletableFuture<Void> readResumption = CompletableFuture.completedFuture(null);
 
+  private volatile CompletableFuture<Void> rowUploadStart = new CompletableFuture<>();
+  private volatile int maxLatencyMs;
+
+  /** Delays each later write by a random time. */
+  void setMaxLatencyMs(int latencyMs) {
+    maxLatencyMs = latencyMs;
+  }
+
+  private CompletableFuture<Void> delayRequest() {
+    return maxLatencyMs == 0
+        ? CompletableFuture.completedFuture(null)
+        : new CompletableFuture<Void>()
+            .completeOnTimeout(
+                null, ThreadLocalRandom.current().nextInt(maxLatencyMs), TimeUnit.MILLISECONDS);
+  }
+
   ObjectStore getUnobservedStore() {
     return memory;
   }
@@ -43,7 +61,12 @@ final class ObservedStore {
               CompletableFuture<Void> resumed = resumption;
               uploadedKeys.add(key);
               uploadStart.complete(null);
-              return resumed.thenCompose(unused -> memory.putObject(key, (byte[]) arguments[1]));
+              if (key.endsWith(".parquet")) {
+                rowUploadStart.complete(null);
+              }
+              return resumed
+                  .thenCompose(unused -> delayRequest())
+                  .thenCompose(unused -> memory.putObject(key, (byte[]) arguments[1]));
             } else if (method.getName().matches("getObject|getRange")) {
               readKeys.add(key);
               if (!readResumption.isDone()) {
@@ -59,6 +82,11 @@ final class ObservedStore {
               && failingLogText.compareAndSet(text, null)) {
             return CompletableFuture.failedFuture(new IllegalStateException("Injected failure"));
           }
+          if (maxLatencyMs > 0 && method.getName().equals("createIfAbsent")) {
+            return delayRequest()
+                .thenCompose(
+                    unused -> memory.createIfAbsent((String) arguments[0], (byte[]) arguments[1]));
+          }
           return method.invoke(memory, arguments);
         });
   }
@@ -72,6 +100,20 @@ final class ObservedStore {
     uploadStart = new CompletableFuture<>();
     T result = submit.get();
     uploadStart.join();
+    return result;
+  }
+
+  void pauseUploads() {
+    if (resumption.isDone()) {
+      resumption = new CompletableFuture<>();
+    }
+  }
+
+  /** Runs {@code submit}, and returns once a data file's upload has started. */
+  <T> T awaitRowUpload(Supplier<T> submit) {
+    rowUploadStart = new CompletableFuture<>();
+    T result = submit.get();
+    rowUploadStart.join();
     return result;
   }
 

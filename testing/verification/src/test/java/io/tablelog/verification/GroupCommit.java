@@ -25,6 +25,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -80,6 +81,16 @@ final class GroupCommit {
         .whenComplete(
             (unused, failure) ->
                 Futures.observeOutcome(transaction.close(), closed -> {}, ignored -> {}));
+  }
+
+  /** Sends one attempt that has been computed. The batches that it leaves undecided time out. */
+  CompletableFuture<Void> sendOnce(
+      BiFunction<String, List<GroupedBatch>, CompletableFuture<Committed>> sendAttempt) {
+    Intent request = cluster.model.createIntent("group", rows -> rows);
+    return checkOutcome(
+        request,
+        () -> sendAttempt.apply(request.label, Lists.transform(batches, StreamBatch::member)),
+        /* isChained= */ true);
   }
 
   private CompletableFuture<Void> repeatAttempt(Supplier<CompletableFuture<Void>> attempt) {
@@ -158,11 +169,13 @@ final class GroupCommit {
     Intent request = cluster.model.createIntent("group", rows -> rows);
     setOperation.accept(request.label);
     return checkOutcome(
-        request, () -> commitGroup.apply(Lists.transform(batches, StreamBatch::member)));
+        request,
+        () -> commitGroup.apply(Lists.transform(batches, StreamBatch::member)),
+        /* isChained= */ false);
   }
 
   private CompletableFuture<Void> checkOutcome(
-      Intent request, Supplier<CompletableFuture<Committed>> send) {
+      Intent request, Supplier<CompletableFuture<Committed>> send, boolean isChained) {
     return send.get()
         .thenAccept(
             committed -> {
@@ -177,9 +190,18 @@ final class GroupCommit {
         .exceptionallyCompose(
             wrapped -> {
               Throwable failure = Futures.unwrapFailure(wrapped);
-              if (failure instanceof CommitOutcomeUnknownException && loop.drawChance(0.7)) {
+              if (isChained
+                  && failure instanceof CommitConflictException conflict
+                  && conflict.getConflictingVersion() == 0) {
+                // This refusal holds only for one copy.
+                statistics.add("refused chains");
+                return completedFuture(null);
+              }
+              if (failure instanceof CommitOutcomeUnknownException
+                  && !isChained
+                  && loop.drawChance(0.7)) {
                 Failures.checkExpected(loop, failure);
-                return checkOutcome(request, send);
+                return checkOutcome(request, send, isChained);
               }
               if (failure instanceof CommitRefusedException) {
                 loop.checkInvariant(!request.committed, "a committed group was refused", failure);

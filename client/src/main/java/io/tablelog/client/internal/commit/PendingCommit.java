@@ -34,6 +34,7 @@ import io.tablelog.core.lease.HeldLease;
 import io.tablelog.core.log.FormatFeature;
 import io.tablelog.core.log.RowCountsCodec;
 import io.tablelog.core.message.CommitRequest;
+import io.tablelog.core.message.FileAnnouncement;
 import io.tablelog.core.part.PartWriter;
 import io.tablelog.core.runtime.Futures;
 import io.tablelog.core.schema.Utf8Text;
@@ -77,7 +78,7 @@ public final class PendingCommit {
 
   private final List<DataFile> unevaluatedRemovals = new ArrayList<>();
 
-  private volatile Consumer<List<DataFile>> previewListener = files -> {};
+  private volatile Consumer<FileAnnouncement> announcementListener = announcement -> {};
   private boolean hasAddedFiles;
   private boolean hasAddedVectors;
   private boolean hasAddedVectorParts;
@@ -154,8 +155,8 @@ public final class PendingCommit {
     return definitionCheck != null ? definitionCheck : defaultCheck.get();
   }
 
-  public void setPreviewListener(Consumer<List<DataFile>> listener) {
-    previewListener = listener;
+  void setAnnouncementListener(Consumer<FileAnnouncement> listener) {
+    announcementListener = listener;
   }
 
   public synchronized void addFiles(Collection<DataFile> files) {
@@ -345,7 +346,7 @@ public final class PendingCommit {
                         .sendCommit(
                             request,
                             attempt.check(),
-                            previewListener,
+                            announcementListener,
                             entry ->
                                 isFirstCall && BatchId.fromEntry(entry).equals(generateBatchId()))
                         .whenComplete(

@@ -21,7 +21,6 @@ import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.expression.Predicate;
 import io.tablelog.core.expression.PredicateCodec;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.core.file.FileList;
 import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.index.ScanResult;
@@ -31,6 +30,7 @@ import io.tablelog.core.message.Accepted;
 import io.tablelog.core.message.CommitRequest;
 import io.tablelog.core.message.CommitResponse;
 import io.tablelog.core.message.FieldList;
+import io.tablelog.core.message.FileAnnouncement;
 import io.tablelog.core.message.ReadRequest;
 import io.tablelog.core.message.ReadResponse;
 import io.tablelog.core.part.PartStore;
@@ -248,13 +248,12 @@ public final class TableSession {
    * commit.
    */
   public CompletableFuture<Committed> sendCommit(CommitRequest request) {
-    return sendCommit(request, DefinitionCheck.NONE, files -> {}, entry -> true);
+    return sendCommit(request, DefinitionCheck.NONE, announcement -> {}, entry -> true);
   }
 
-  /** Like the other form, for a request that depends on the definition or may accept a preview. */
-  public CompletableFuture<Committed> sendCommit(
-      CommitRequest request, DefinitionCheck check, Consumer<List<DataFile>> previewListener) {
-    return sendCommit(request, check, previewListener, entry -> false);
+  /** Like the other form, for a request that depends on the definition. */
+  public CompletableFuture<Committed> sendCommit(CommitRequest request, DefinitionCheck check) {
+    return sendCommit(request, check, announcement -> {}, entry -> false);
   }
 
   /**
@@ -264,11 +263,12 @@ public final class TableSession {
   public CompletableFuture<Committed> sendCommit(
       CommitRequest request,
       DefinitionCheck check,
-      Consumer<List<DataFile>> previewListener,
+      Consumer<FileAnnouncement> announcementListener,
       java.util.function.Predicate<Entry> isOwnEntry) {
     DefinitionCondition condition =
-        new DefinitionCondition(this, check, sent -> submitCommit(sent, previewListener));
-    long requestId = getScheduler().nextRandomLong();
+        new DefinitionCondition(this, check, sent -> submitCommit(sent, announcementListener));
+    long namedId = request.getRecord().getEntry().getRequestId();
+    long requestId = namedId != 0 ? namedId : getScheduler().nextRandomLong();
     CommitRequest.Builder identified = request.toBuilder();
     identified.getRecordBuilder().getEntryBuilder().setRequestId(requestId);
     return Futures.callOperation(() -> condition.sendRequest(identified.build()))
@@ -288,14 +288,12 @@ public final class TableSession {
   }
 
   private CompletableFuture<CommitResponse> submitCommit(
-      CommitRequest request, Consumer<List<DataFile>> previewListener) {
+      CommitRequest request, Consumer<FileAnnouncement> announcementListener) {
     return service
         .submitCommit(request)
         .thenApply(
             response -> {
-              if (!response.getUpcomingFiles().isEmpty()) {
-                previewListener.accept(FileList.fromBytes(response.getUpcomingFiles()));
-              }
+              response.getAnnouncementsList().forEach(announcementListener);
               return response;
             });
   }

@@ -113,6 +113,7 @@ public final class Failures {
           SUPERSEDED,
           OPENING_TOO_OLD,
           PREDECESSOR_UNREAD,
+          ATTEMPT_MISSING,
           UNRECOGNIZED ->
           new CommitConflictException(refusal);
       case LEASE_CLOSED -> new LeaseClosedException(message);

@@ -401,7 +401,11 @@ public final class Compactor {
             purgeSchedule,
             interval.multipliedBy(IDLE_INTERVAL_COUNT),
             table.getClock().instant(),
-            file -> steps.isRewriting(file) || claims.get().isDeclared(file),
+            file ->
+                steps.isRewriting(file)
+                    || claims.get().isDeclared(file)
+                    || (resolved.scope() == CompactionScope.DUE
+                        && claims.get().isLeftToSequencer(file, definition)),
             resolved.sortColumns().stream().map(definition.getSchema()::getField).toList());
     unreadableFiles.expireFailures(retryTime).forEach(tracker::invalidateSummary);
     tracker.updateSummaries(snapshot, planner, isComplete);

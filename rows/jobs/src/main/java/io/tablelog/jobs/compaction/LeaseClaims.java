@@ -8,9 +8,12 @@ import io.tablelog.client.Transaction;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
+import io.tablelog.core.file.Upload;
+import io.tablelog.core.schema.TableDefinition;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -22,7 +25,10 @@ import java.util.stream.Collectors;
  * @param declaredRows the declarations of other transactions
  */
 record LeaseClaims(
-    BoundPredicate declaredFiles, BoundPredicate declaredRows, BoundPredicate reservedRows) {
+    BoundPredicate declaredFiles,
+    BoundPredicate declaredRows,
+    BoundPredicate reservedRows,
+    Set<Long> sequencerLeaseIds) {
   /** Reads the claims of all transactions. */
   static LeaseClaims readAll(Table table) {
     return readLeases(table, lease -> true);
@@ -37,6 +43,14 @@ record LeaseClaims(
   /** Returns whether any transaction intends to rewrite {@code file}. */
   boolean isDeclared(DataFile file) {
     return FileDeclarations.containsFile(declaredFiles, file) || isOverwritten(file.getPartition());
+  }
+
+  /** Returns whether {@code file} is one of the {@link SequencerFiles} of a running sequencer. */
+  boolean isLeftToSequencer(DataFile file, TableDefinition definition) {
+    Upload upload = sequencerLeaseIds.isEmpty() ? null : file.findUpload();
+    return upload != null
+        && sequencerLeaseIds.contains(upload.leaseId())
+        && SequencerFiles.isMergeable(file, definition);
   }
 
   /** Returns whether a transaction other than a compaction has declared {@code partition}. */
@@ -72,6 +86,11 @@ record LeaseClaims(
     return new LeaseClaims(
         BoundPredicate.or(requireNonNull(declared.get(true))),
         BoundPredicate.or(requireNonNull(declared.get(false))),
-        BoundPredicate.or(reserved));
+        BoundPredicate.or(reserved),
+        leases.stream()
+            .filter(lease -> lease.kind() == LeaseInfo.Kind.SEQUENCER)
+            .filter(lease -> lease.renewedAt().plus(SequencerFiles.IDLE_TIMEOUT).isAfter(now))
+            .map(LeaseInfo::id)
+            .collect(Collectors.toSet()));
   }
 }

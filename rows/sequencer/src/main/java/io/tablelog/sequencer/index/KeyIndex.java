@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -82,6 +83,11 @@ public final class KeyIndex {
 
   /** Returns a search for {@code keys}, which have the key columns of {@code definition}. */
   public KeySearch startSearch(TableDefinition definition, KeySet keys) {
+    return startSearch(definition, keys, tableStore);
+  }
+
+  /** Like the other form, with a view of the table's store that may have further objects. */
+  public KeySearch startSearch(TableDefinition definition, KeySet keys, ObjectStore store) {
     long searchNumber = searchCount.incrementAndGet();
     for (long age = searchNumber;
         age >= PROTECTED_SEARCH_COUNT && memory.isNearlyFull();
@@ -92,26 +98,23 @@ public final class KeyIndex {
     }
     filesByPath.values().removeIf(IndexedFile::isEvicted);
     return new KeySearch(
-        this,
-        new TableReader(definition, tableStore, fileStores),
-        keys,
-        searchNumber,
-        SEARCH_THREADS);
+        this, new TableReader(definition, store, fileStores), keys, searchNumber, SEARCH_THREADS);
   }
 
-  /** Starts to read files that a later version will probably have. Does not block. */
-  public void prefetchFiles(List<DataFile> files) {
-    for (DataFile file : files) {
-      startLoad(
-          file, new TableReader(currentDefinition.get(), tableStore, fileStores), PREFETCH_THREADS);
-    }
+  /** Reads from {@code store} files that a later version will probably have. Does not block. */
+  public CompletableFuture<Void> prefetchFiles(List<DataFile> files, ObjectStore store) {
+    TableReader reader = new TableReader(currentDefinition.get(), store, fileStores);
+    return CompletableFuture.allOf(
+        files.stream()
+            .map(file -> startLoad(file, reader, PREFETCH_THREADS))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   /** Like {@link #prefetchFiles}, for a file whose bytes are {@code content}. */
   public void addFile(TableDefinition definition, DataFile file, byte[] content) {
     ObjectStore store = new MemoryObjectStore(clock);
     Transfers.awaitResult(store.putObject(file.getPhysicalPath(), content));
-    startLoad(file, new TableReader(definition, store, fileStores), SEARCH_THREADS);
+    var unused = startLoad(file, new TableReader(definition, store, fileStores), SEARCH_THREADS);
   }
 
   /** Supplies the content of a vector that {@code file} will probably get. */
@@ -142,6 +145,12 @@ public final class KeyIndex {
     }
   }
 
+  /** Returns the contents of recent vectors of {@code file}. */
+  public List<DeletedPositions> listKnownVectors(DataFile file) {
+    IndexedFile indexed = filesByPath.get(file.getPhysicalPath());
+    return indexed == null ? List.of() : indexed.listKnownPositions();
+  }
+
   /** Discards all cached data. */
   public void clearCache() {
     filesByPath.values().forEach(IndexedFile::evictFile);
@@ -163,15 +172,15 @@ public final class KeyIndex {
   }
 
   /** A search repeats a load that fails, and reports its failure. */
-  private void startLoad(DataFile file, TableReader reader, Executor executor) {
+  private CompletableFuture<?> startLoad(DataFile file, TableReader reader, Executor executor) {
     if (reader.getDefinition().findPrimaryKey().isPresent()
         && !MarkerFiles.holdsDigests(file)
         && file.getPhysicalRowCount() > 0
         && file.getPhysicalRowCount() * Long.BYTES < memory.getFreeByteCount()) {
-      var unused =
-          getOrAddFile(file, IndexedColumns.of(reader.getDefinition()))
-              .findMatches(null, DeletedPositions.NONE, searchCount.get(), reader, executor);
+      return getOrAddFile(file, IndexedColumns.of(reader.getDefinition()))
+          .findMatches(null, DeletedPositions.NONE, searchCount.get(), reader, executor);
     }
+    return CompletableFuture.completedFuture(null);
   }
 
   private static Executor createPool(int threadCount) {

@@ -54,7 +54,8 @@ class RoundTest {
             0,
             new BatchTracker(),
             new LockQueue("t", scheduler, /* logsAllLocks= */ true, LockListener.NONE).getDelays(),
-            engine.getLog());
+            engine.getLog(),
+            engine.getParts());
 
     assertThat(round.decideCommit(first)).isInstanceOf(Decision.AcceptedControlRecord.class);
     assertThat(round.decideCommit(second)).isEqualTo(Decision.Postponed.NEEDS_NEXT_ROUND);
