@@ -1,7 +1,12 @@
 package io.tablelog.spark;
 
+import static io.tablelog.core.schema.TableProperties.COMMENT_PREFIX;
+
+import com.google.common.collect.Maps;
 import io.tablelog.client.TableCreation;
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.schema.Type;
 import io.tablelog.spark.convert.SparkSchemas;
@@ -13,10 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.apache.spark.sql.connector.catalog.Column;
 import org.apache.spark.sql.connector.catalog.TableChange;
-import org.apache.spark.sql.connector.catalog.TableInfo;
-import org.apache.spark.sql.types.DataType;
 
 /**
  * Gives a column of an empty table any type, as a declarative pipeline requests after it has
@@ -31,14 +33,14 @@ final class EmptyTableTypes {
       return Optional.empty();
     }
     TableDefinition current = head.getDefinition();
-    Map<String, DataType> typesByColumn = new HashMap<>();
+    Map<String, Type> typesByColumn = new HashMap<>();
     List<TableChange> otherChanges = new ArrayList<>();
     for (TableChange change : changes) {
       if (change instanceof TableChange.UpdateColumnType update
           && needsReplacement(current, update)) {
         String column = current.getSchema().getField(update.fieldNames()[0]).name();
         TableDefinitions.checkDeclaredType(column, update.newDataType());
-        typesByColumn.put(column, update.newDataType());
+        typesByColumn.put(column, SparkSchemas.fromSparkType(update.newDataType()));
       } else {
         otherChanges.add(change);
       }
@@ -49,24 +51,36 @@ final class EmptyTableTypes {
     TableDefinition altered =
         current.applyChanges(
             TableDefinitions.convertChanges(current, otherChanges.toArray(TableChange[]::new)));
-    Column[] columns =
-        Arrays.stream(TableDefinitions.toColumns(altered))
-            .map(
-                column ->
-                    Column.create(
-                        column.name(),
-                        typesByColumn.getOrDefault(column.name(), column.dataType()),
-                        column.nullable(),
-                        column.comment(),
-                        null))
-            .toArray(Column[]::new);
-    TableInfo info =
-        new TableInfo.Builder()
-            .withColumns(columns)
-            .withPartitions(SparkTransforms.toTransforms(altered))
-            .withProperties(KeyProperties.describeKey(altered))
-            .build();
-    return Optional.of(ReplacedDefinitions.createReplacement(altered, info));
+    return Optional.of(replaceTypes(altered, typesByColumn));
+  }
+
+  /** Numbers the fields again, and with them the comments. */
+  private static TableDefinition replaceTypes(
+      TableDefinition definition, Map<String, Type> typesByColumn) {
+    List<Field> columns = definition.getSchema().getFields();
+    Schema schema =
+        Schema.createWithNewIds(
+            columns.stream()
+                .map(
+                    column ->
+                        column.withType(typesByColumn.getOrDefault(column.name(), column.type())))
+                .toList());
+    Map<String, String> properties =
+        new HashMap<>(
+            Maps.filterKeys(definition.getProperties(), key -> !key.startsWith(COMMENT_PREFIX)));
+    for (Field column : columns) {
+      String comment = definition.getProperties().get(COMMENT_PREFIX + column.id());
+      if (comment != null) {
+        properties.put(COMMENT_PREFIX + schema.getField(column.name()).id(), comment);
+      }
+    }
+    List<String> partitionTerms =
+        Arrays.stream(SparkTransforms.toTransforms(definition))
+            .map(SparkTransforms::toTerm)
+            .toList();
+    return KeyProperties.declareKey(
+        TableDefinition.createDefinition(schema, partitionTerms).withProperties(properties),
+        KeyProperties.describeKey(definition));
   }
 
   private static boolean needsReplacement(

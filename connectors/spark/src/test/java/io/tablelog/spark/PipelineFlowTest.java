@@ -75,16 +75,21 @@ class PipelineFlowTest extends StreamFixture {
         "ALTER TABLE output ALTER COLUMN id COMMENT 'key'");
     runFlow("storage", "first", 0);
     long version = getVersion("output");
-    String expected = queryRows("SHOW CREATE TABLE output").get(0).replace("BIGINT", "STRING");
+    String expected = describeOutput().replace("BIGINT", "STRING");
     assertThatThrownBy(() -> runSql(alteration)).hasMessageContaining("Cannot change field");
 
     runSql("TRUNCATE TABLE output", alteration);
     runFlow("storage", "first", 1);
 
-    assertThat(queryRows("SHOW CREATE TABLE output")).containsExactly(expected);
+    assertThat(describeOutput()).isEqualTo(expected);
     assertOutput("1", "2", "3");
     assertThat(queryRows("SELECT sum(id) FROM output VERSION AS OF " + version))
         .containsExactly("6");
+  }
+
+  /** Only Spark 4.2 shows the default collation. */
+  private String describeOutput() {
+    return queryRows("SHOW CREATE TABLE output").get(0).replace(" COLLATE UTF8_BINARY", "");
   }
 
   private void runFlow(String storage, String name, int checkpointNumber) throws Exception {
