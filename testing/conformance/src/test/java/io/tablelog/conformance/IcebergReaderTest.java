@@ -19,7 +19,6 @@ import io.tablelog.data.input.RowSource;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.compaction.CompactionOptions;
 import io.tablelog.jobs.importing.ImportMode;
-import io.tablelog.parquet.deletion.PositionDeleteFiles;
 import io.tablelog.parquet.format.ParquetFooter;
 import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
@@ -283,9 +282,9 @@ class IcebergReaderTest {
   }
 
   @Test
-  void readsTheDeleteFilesThatALargeStatementWroteBeforeItsCommit() throws IOException {
+  void readsTheDeleteFilesOfALargeStatement() throws IOException {
     Table table = engines.createTable("id int, day int", "day");
-    int dayCount = PositionDeleteFiles.MIN_PRECONVERTED_COUNT;
+    int dayCount = 256;
     List<List<Object>> rows =
         IntStream.range(0, 3 * dayCount)
             .mapToObj(index -> createRow(index / dayCount, index % dayCount))
@@ -295,11 +294,11 @@ class IcebergReaderTest {
 
     engines.dataEngine.deleteRows(table, "id = 0").commitWithoutBatchId();
 
-    assertThat(table.getObjectStore().listObjects(ExportKeys.DELETES_PREFIX, "").join().objects())
-        .hasSize(dayCount);
     assertThat(readRecords(IcebergGenerics.read(engines.iceberg.loadTable(table)).build()))
         .map(record -> createRow(record.get(0), record.get(1)))
         .containsExactlyInAnyOrderElementsOf(rows.subList(dayCount, rows.size()));
+    assertThat(table.getObjectStore().listObjects(ExportKeys.DELETES_PREFIX, "").join().objects())
+        .hasSize(dayCount);
   }
 
   @Test
