@@ -69,6 +69,10 @@
       <artifactId>tablelog-sequencer</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.tablelog</groupId>
+      <artifactId>tablelog-maintenance</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-sql_2.13</artifactId>
       <version>${spark.version}</version>

@@ -3,6 +3,7 @@ package io.tablelog.spark;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.tablelog.core.schema.TableProperties.COMMENT_PREFIX;
 
+import com.google.common.base.Ascii;
 import io.tablelog.core.schema.Schema;
 import io.tablelog.core.schema.SchemaChange;
 import io.tablelog.core.schema.TableDefinition;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.spark.sql.connector.catalog.Column;
 import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.connector.catalog.TableChange;
@@ -29,6 +31,10 @@ import org.apache.spark.sql.types.VarcharType;
 final class TableDefinitions {
   static final String PROVIDER = "tablelog";
 
+  /** Tools such as dbt generate a MERGE only for the providers of other table formats. */
+  private static final Set<String> ACCEPTED_PROVIDERS =
+      Set.of(PROVIDER, "parquet", "delta", "iceberg", "hudi");
+
   private TableDefinitions() {}
 
   static Map<String, String> convertProperties(TableInfo info) {
@@ -36,7 +42,7 @@ final class TableDefinitions {
     String provider =
         Objects.requireNonNullElse(properties.remove(TableCatalog.PROP_PROVIDER), PROVIDER);
     checkArgument(
-        provider.equalsIgnoreCase(PROVIDER) || provider.equalsIgnoreCase("parquet"),
+        ACCEPTED_PROVIDERS.contains(Ascii.toLowerCase(provider)),
         "USING %s is not supported in a Tablelog catalog",
         provider);
     return properties;

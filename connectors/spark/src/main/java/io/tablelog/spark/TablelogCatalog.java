@@ -9,6 +9,8 @@ import io.tablelog.client.TableNotFoundException;
 import io.tablelog.core.schema.TableDefinition;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.spark.extension.RefuseCaching;
+import io.tablelog.spark.metadata.MetadataKind;
+import io.tablelog.spark.metadata.MetadataTable;
 import io.tablelog.spark.partition.TransformFunctions;
 import io.tablelog.spark.procedure.Procedures;
 import io.tablelog.spark.read.ReadSet;
@@ -31,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.apache.spark.sql.catalyst.analysis.NamespaceAlreadyExistsException;
 import org.apache.spark.sql.catalyst.analysis.NoSuchNamespaceException;
 import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
@@ -109,9 +112,10 @@ public final class TablelogCatalog
       return new TablelogTable(qualifyName(identifier), loadHead(identifier));
     }
     long refreshCount = CachedTables.getRefreshCount();
-    TableVersion version =
-        findVersion(identifier, getWarehouse()::loadRecentHead)
-            .orElseThrow(() -> new NoSuchTableException(identifier));
+    TableVersion version = findVersion(identifier, getWarehouse()::loadRecentHead).orElse(null);
+    if (version == null) {
+      return loadMetadataTable(identifier, UnaryOperator.identity());
+    }
     // The analyzer replaces the result with the cached version, if there is one.
     CachedTables.repeatMissedRefresh(SparkSession.active(), name, identifier);
     return new TablelogTable(qualifyName(identifier), version, refreshCount);
@@ -131,19 +135,43 @@ public final class TablelogCatalog
         version.matches("[0-9]{1,18}"),
         "VERSION AS OF requires a version number, not '%s'",
         version);
-    TableVersion head = loadHead(identifier);
-    TableVersion named = head.travelTo(head.table().getSnapshotAt(Long.parseLong(version)));
-    ReadVersions.recordIssuedVersion(named);
-    return new TablelogTable(qualifyName(identifier), named);
+    return loadEarlierVersion(
+        identifier,
+        head -> {
+          TableVersion named = head.travelTo(head.table().getSnapshotAt(Long.parseLong(version)));
+          ReadVersions.recordIssuedVersion(named);
+          return named;
+        });
   }
 
   @Override
   public Table loadTable(Identifier identifier, long timestampMicros) throws NoSuchTableException {
-    TableVersion head = loadHead(identifier);
-    return new TablelogTable(
-        qualifyName(identifier),
-        head.travelTo(
-            head.table().getSnapshotAt(Instant.EPOCH.plus(timestampMicros, ChronoUnit.MICROS))));
+    Instant time = Instant.EPOCH.plus(timestampMicros, ChronoUnit.MICROS);
+    return loadEarlierVersion(identifier, head -> head.travelTo(head.table().getSnapshotAt(time)));
+  }
+
+  private Table loadEarlierVersion(Identifier identifier, UnaryOperator<TableVersion> selector)
+      throws NoSuchTableException {
+    Optional<TableVersion> head = findHead(identifier);
+    return head.isPresent()
+        ? new TablelogTable(qualifyName(identifier), selector.apply(head.get()))
+        : loadMetadataTable(identifier, selector);
+  }
+
+  /** Takes the namespace of {@code identifier}, which names no table, for the name of a table. */
+  private Table loadMetadataTable(Identifier identifier, UnaryOperator<TableVersion> selector)
+      throws NoSuchTableException {
+    String[] parts = identifier.namespace();
+    Optional<MetadataKind> kind = MetadataKind.findKind(identifier.name());
+    if (kind.isEmpty() || parts.length == 0 || parts.length > 2) {
+      throw new NoSuchTableException(identifier);
+    }
+    Identifier source =
+        parts.length == 2
+            ? Identifier.of(new String[] {parts[0]}, parts[1])
+            : Identifiers.resolveUnqualifiedName(SparkSession.active(), name, parts[0]);
+    TableVersion head = findHead(source).orElseThrow(() -> new NoSuchTableException(identifier));
+    return new MetadataTable(qualifyName(identifier), kind.get(), selector.apply(head));
   }
 
   private Optional<TableVersion> findHead(Identifier identifier) {

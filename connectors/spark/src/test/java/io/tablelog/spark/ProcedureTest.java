@@ -40,7 +40,7 @@ class ProcedureTest extends SparkFixture {
     List<DataFile> untouched =
         catalog.loadTable("t").getSnapshot().scanFiles(Predicates.equal("p", "c"));
     assertThat(queryRows(MERGE.formatted("id")).get(0)).startsWith("3,false,");
-    assertThat(queryRows(MERGE.formatted("id"))).containsExactly("3,true,0,0,0");
+    assertThat(queryRows(MERGE.formatted("id"))).containsExactly("3,true,0,0,0,0,0,0");
     assertRows("1,b,new", "2,a,old", "3,b,new", "4,a,new", "null,a,new", "null,b,old", "50,c,old");
     assertThat(listFiles("t")).containsAll(untouched);
   }
@@ -59,7 +59,9 @@ class ProcedureTest extends SparkFixture {
           delete.run();
         });
     runSql("CREATE TEMPORARY VIEW changes AS SELECT run_hook(id) AS id, p, v FROM unhooked");
-    assertThat(queryRows(MERGE.formatted("p, id")).get(0)).startsWith("5,false,").endsWith(",2");
+    assertThat(queryRows(MERGE.formatted("p, id")).get(0))
+        .startsWith("5,false,")
+        .endsWith(",2,2,4,0");
     assertRows(
         "1,a,new",
         "2,a,new",

@@ -37,7 +37,7 @@ class TableDefinitionTest extends SparkFixture {
       t (id INT CHECK (id > 0)) | onstraint
       t (id INT PRIMARY KEY) | onstraint
       t (id INT) LOCATION '/elsewhere' | LOCATION
-      t (id INT) USING delta | USING delta
+      t (id INT) USING orc | USING orc
       t (id INT) STORED AS orc | STORED AS
       t (id INT) OPTIONS (password 'x') | OPTIONS
       t (id INT) TBLPROPERTIES ('delta.appendOnly' = 'true') | expected false
@@ -72,6 +72,18 @@ class TableDefinitionTest extends SparkFixture {
     assertThatThrownBy(() -> runSql("ALTER TABLE t " + change))
         .hasMessageContaining(expectedMessage);
     assertThat(getVersion("t")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"delta", "ICEBERG", "hudi"})
+  void createsItsOwnTableForTheProviderOfAnotherFormat(String provider) {
+    runSql(
+        "CREATE TABLE t (id INT) USING " + provider,
+        "CREATE OR REPLACE TABLE t USING %s AS SELECT 1 AS id".formatted(provider),
+        "MERGE INTO t USING (SELECT 2 AS id) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *");
+
+    assertThat(catalog.loadTable("t").getSnapshot().getRowCount()).isEqualTo(2);
+    assertThat(queryRows("SHOW CREATE TABLE t").get(0)).contains("USING tablelog");
   }
 
   @Test

@@ -35,7 +35,7 @@ final class Modules {
           entry("rows/migration", List.of("rows/jobs")),
           entry("server/iceberg", List.of("rows/parquet")),
           entry("server", List.of("rows/maintenance", "rows/sequencer", "server/iceberg")),
-          entry("connectors/spark", List.of("rows/sequencer")),
+          entry("connectors/spark", List.of("rows/maintenance")),
           entry("connectors/flink", List.of("rows/sequencer")),
           entry("connectors/kafka-connect", List.of("rows/sequencer")),
           entry("cli", List.of("rows/data", "rows/migration", "server")),

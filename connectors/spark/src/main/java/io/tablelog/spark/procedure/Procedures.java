@@ -34,6 +34,7 @@ import io.tablelog.spark.write.BatchIds;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.connector.catalog.procedures.ProcedureParameter;
 import org.apache.spark.sql.connector.catalog.procedures.UnboundProcedure;
@@ -42,7 +43,7 @@ import org.apache.spark.unsafe.types.UTF8String;
 
 /** The procedures of a catalog. They supply Spark's execution to the engine-independent jobs. */
 public final class Procedures {
-  private static final List<SqlProcedure> PROCEDURES =
+  private static final List<SqlProcedure> OWN_PROCEDURES =
       List.of(
           new SqlProcedure(
               "merge",
@@ -98,6 +99,9 @@ public final class Procedures {
                   },
                   ProcedureParameter.class),
               Procedures::importFiles));
+
+  private static final List<SqlProcedure> PROCEDURES =
+      Stream.concat(OWN_PROCEDURES.stream(), RecoveryProcedures.PROCEDURES.stream()).toList();
 
   private Procedures() {}
 

@@ -3,6 +3,7 @@ package io.tablelog.spark.procedure;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.collect.ObjectArrays;
+import io.tablelog.core.file.RowCounts;
 import io.tablelog.core.service.TableNames;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.spark.option.OptionSet;
@@ -28,6 +29,7 @@ import org.apache.spark.sql.connector.read.Scan;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
+import org.jspecify.annotations.Nullable;
 
 /** A procedure with fixed parameters, which returns one row. */
 record SqlProcedure(
@@ -74,15 +76,18 @@ record SqlProcedure(
     }
   }
 
-  record Result(String columns, Object... values) implements LocalScan {
+  record Result(String columns, @Nullable Object... values) implements LocalScan {
     static Result describeJob(JobResult result) {
       return new Result(
-          "version BIGINT, duplicate BOOLEAN, added_file_count BIGINT, removed_file_count BIGINT, round_count INT",
+          "version BIGINT, duplicate BOOLEAN, added_file_count BIGINT, removed_file_count BIGINT, round_count INT, inserted_row_count BIGINT, updated_row_count BIGINT, deleted_row_count BIGINT",
           result.version(),
           result.duplicate(),
           result.added().fileCount(),
           result.removed().fileCount(),
-          result.roundCount());
+          result.roundCount(),
+          result.rowCounts().map(RowCounts::insertedRowCount).orElse(null),
+          result.rowCounts().map(RowCounts::updatedRowCount).orElse(null),
+          result.rowCounts().map(RowCounts::deletedRowCount).orElse(null));
     }
 
     @Override

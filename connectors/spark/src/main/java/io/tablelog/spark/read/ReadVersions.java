@@ -120,7 +120,7 @@ public final class ReadVersions {
             declared ->
                 checkArgument(
                     declared.equals(NONE),
-                    "An %s cannot validate %s=%s; unset it, or insert the files' rows with a statement instead",
+                    "The procedure %s cannot validate %s=%s; unset it, or write the rows with a statement instead",
                     operation,
                     SETTING,
                     declared.version()));

@@ -104,6 +104,7 @@ public final class BatchIds {
       KeepCommittedState.advanceState();
     }
     CommitReports.storeCommit(new Committed(result.version(), result.duplicate(), result.undone()));
+    CommitReports.storeRowCounts(result.rowCounts());
     return result;
   }
 

@@ -1,9 +1,12 @@
 package io.tablelog.spark.write;
 
 import io.tablelog.client.Committed;
+import io.tablelog.core.file.RowCounts;
 import io.tablelog.spark.read.ReadVersions;
 import io.tablelog.spark.session.DriverResources;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.internal.SQLConf;
 import org.slf4j.Logger;
@@ -13,6 +16,11 @@ import org.slf4j.LoggerFactory;
 public final class CommitReports {
   static final String PREFIX = "spark.tablelog.lastCommit.";
 
+  private static final Map<String, ToLongFunction<RowCounts>> ROW_COUNTS =
+      Map.of(
+          "insertedRowCount", RowCounts::insertedRowCount,
+          "updatedRowCount", RowCounts::updatedRowCount,
+          "deletedRowCount", RowCounts::deletedRowCount);
   private static final Logger LOG = LoggerFactory.getLogger(CommitReports.class);
 
   private CommitReports() {}
@@ -31,7 +39,19 @@ public final class CommitReports {
     }
   }
 
+  /** Adds {@code counts} to the commit that the active session has just stored. */
+  static void storeRowCounts(Optional<RowCounts> counts) {
+    SQLConf settings = SparkSession.active().sessionState().conf();
+    ROW_COUNTS.forEach(
+        (name, getter) ->
+            counts.ifPresentOrElse(
+                known ->
+                    settings.setConfString(PREFIX + name, Long.toString(getter.applyAsLong(known))),
+                () -> settings.unsetConf(PREFIX + name)));
+  }
+
   static void storeCommit(Committed committed) {
+    storeRowCounts(committed.duplicate() ? Optional.of(RowCounts.ZERO) : Optional.empty());
     if (!committed.duplicate()) {
       KeepCommittedState.recordCommit();
     }

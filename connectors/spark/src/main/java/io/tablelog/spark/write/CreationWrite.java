@@ -11,6 +11,7 @@ import io.tablelog.client.TableExistsException;
 import io.tablelog.client.TableNotFoundException;
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.schema.TableDefinition;
+import io.tablelog.jobs.JobResult;
 import io.tablelog.spark.convert.SparkSchemas;
 import io.tablelog.spark.read.ReadSet;
 import io.tablelog.spark.session.DriverResources;
@@ -191,6 +192,10 @@ public final class CreationWrite extends PartitionedWrite implements RetryableWr
       reads.ifPresent(validated -> validated.recordCommit(committed.version()));
       ReadSet.recordOwnReplacement(target.warehouse(), target.name());
       CommitReports.reportCommit(target.name(), committed);
+      if (target.replaced().isEmpty()) {
+        CommitReports.storeRowCounts(
+            JobResult.createResult(committed, files, List.of(), 1).rowCounts());
+      }
     } catch (TableExistsException e) {
       if (target.action() != ExistingTableAction.IGNORE) {
         throw e;

@@ -96,6 +96,7 @@ final class DriverCommit {
       committedVersion = OptionalLong.of(result.version());
     }
     CommitReports.reportCommit(target.table().getName(), committed);
+    CommitReports.storeRowCounts(result.rowCounts());
     return committed;
   }
 
