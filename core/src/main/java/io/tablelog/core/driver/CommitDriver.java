@@ -269,7 +269,10 @@ public final class CommitDriver {
    */
   private CompletableFuture<Step> keepWaiting(LockResponse response, Step nextStep) {
     isContended = true;
-    hasBulkPhase &= response.getState() != State.QUEUED;
+    if (response.getState() == State.QUEUED) {
+      hasBulkPhase = false;
+      rounds.recordQueue();
+    }
     int position = response.getPosition();
     roundPosition = Math.max(roundPosition, position);
     if (position > 1) {

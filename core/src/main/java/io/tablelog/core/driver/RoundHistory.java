@@ -7,12 +7,16 @@ final class RoundHistory {
   /** The round after one that is this short is short enough for other writers to wait. */
   private static final Duration SHORT_ROUND = Duration.ofMillis(600);
 
+  /** Replaces that in a queue, where each further round also delays all the jobs behind. */
+  private static final Duration SHORT_QUEUED_ROUND = Duration.ofMillis(1500);
+
   /** While rounds are longer and still shrink, a job catches up without a lock. */
   private static final Duration LONG_ROUND = Duration.ofSeconds(2);
 
   private static final double MAX_SHRINKING_RATIO = 0.75;
 
   private Duration lastDuration;
+  private Duration shortRound = SHORT_ROUND;
   private int unshrunkCount;
 
   RoundHistory(Duration firstDuration) {
@@ -30,6 +34,11 @@ final class RoundHistory {
     unshrunkCount = 0;
   }
 
+  /** Records that the job has waited for its bulk phase, as others probably will. */
+  void recordQueue() {
+    shortRound = SHORT_QUEUED_ROUND;
+  }
+
   Duration getLastDuration() {
     return lastDuration;
   }
@@ -40,7 +49,7 @@ final class RoundHistory {
   }
 
   boolean isLastShort() {
-    return lastDuration.compareTo(SHORT_ROUND) <= 0;
+    return lastDuration.compareTo(shortRound) <= 0;
   }
 
   boolean isConvergingSlowly() {
