@@ -330,6 +330,11 @@ public final class AsyncTransaction {
   }
 
   @Internal
+  public List<DataFile> listNewFiles() {
+    return commit.listNewFiles();
+  }
+
+  @Internal
   public PredicateLock getLock() {
     return lock;
   }

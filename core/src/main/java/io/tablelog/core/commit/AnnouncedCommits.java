@@ -38,6 +38,9 @@ final class AnnouncedCommits {
   /** A sequencer is busy while its groups follow each other within this time. */
   private static final Duration MAX_GROUP_INTERVAL = Duration.ofMillis(600);
 
+  /** The locks of earlier jobs may keep the groups further apart. */
+  private static final Duration MAX_LOCKED_GROUP_INTERVAL = Duration.ofSeconds(10);
+
   private static final int MAX_APPEND_COUNT = 256;
 
   /** An announced append, whose copies share this state. */
@@ -148,7 +151,7 @@ final class AnnouncedCommits {
     if (pending.request.getReadPredicatesCount() > 0
         && pending.loaded != null
         && (isConflict || response.hasAccepted())) {
-      expectsGroup = isLastGroupRecent() || isConflict;
+      expectsGroup = isLastGroupRecent(MAX_GROUP_INTERVAL) || isConflict;
       lastGroupReads = pending.loaded.readSet();
       lastGroupNanos = scheduler.getNanoTime();
     }
@@ -160,6 +163,17 @@ final class AnnouncedCommits {
           queue.addAll(append.waiting);
           append.waiting.clear();
         }
+      }
+    }
+  }
+
+  /** Passes on those files of a job with a lock that the groups may have to read. */
+  void announceJobFiles(List<DataFile> files) {
+    if (isLastGroupRecent(MAX_LOCKED_GROUP_INTERVAL)) {
+      List<DataFile> read =
+          files.stream().filter(requireNonNull(lastGroupReads)::mayHaveRead).toList();
+      if (!read.isEmpty()) {
+        announceFiles(read, /* requestId= */ 0);
       }
     }
   }
@@ -185,12 +199,11 @@ final class AnnouncedCommits {
   }
 
   private boolean isSequencerBusy() {
-    return expectsGroup && isLastGroupRecent();
+    return expectsGroup && isLastGroupRecent(MAX_GROUP_INTERVAL);
   }
 
-  private boolean isLastGroupRecent() {
-    return lastGroupReads != null
-        && scheduler.getNanoTime() - lastGroupNanos < MAX_GROUP_INTERVAL.toNanos();
+  private boolean isLastGroupRecent(Duration maxAge) {
+    return lastGroupReads != null && scheduler.getNanoTime() - lastGroupNanos < maxAge.toNanos();
   }
 
   private static boolean isAnnounceable(PendingCommit pending) {

@@ -132,7 +132,8 @@ public final class CommitLoop {
             scheduler,
             loop,
             () -> entriesInFlight,
-            this::grantLocks);
+            this::grantLocks,
+            announced::announceJobFiles);
   }
 
   /** Commits {@code request}. A storage failure or a cancellation leaves the outcome unknown. */

@@ -2,6 +2,7 @@ package io.tablelog.core.commit;
 
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.Upload;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.RenewLease;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +53,8 @@ final class LockCall {
       Scheduler scheduler,
       Executor loop,
       Supplier<List<Entry>> getEntriesInFlight,
-      Runnable grantLocks) {}
+      Runnable grantLocks,
+      Consumer<List<DataFile>> announceFiles) {}
 
   private final Context context;
   private final LockQueue queue;
@@ -120,6 +123,14 @@ final class LockCall {
         pending.request.getRecord(),
         new StateTransition(
             state.control(), state.getSequence() + 1, state.position().timestampMs()));
+    if (!request.getAnnouncedFiles().isEmpty()) {
+      context
+          .announceFiles()
+          .accept(
+              FileList.fromBytes(request.getAnnouncedFiles()).stream()
+                  .filter(this::isOwnUpload)
+                  .toList());
+    }
     lock = queue.startRequest(pending.request, predicate, state);
     if (lock == null) {
       context.grantLocks().run();
@@ -135,6 +146,12 @@ final class LockCall {
             continueCall();
           });
     }
+  }
+
+  /** A sequencer must read no other path on a writer's word. */
+  private boolean isOwnUpload(DataFile file) {
+    Upload upload = file.findUpload();
+    return upload != null && upload.leaseId() == leaseId;
   }
 
   /** Answers the request, or arranges another call of this method. */

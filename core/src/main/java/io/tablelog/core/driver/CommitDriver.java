@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Comparators;
 import io.tablelog.core.driver.CommitJob.RoundSize;
 import io.tablelog.core.driver.CommitPolicy.Size;
+import io.tablelog.core.file.FileList;
 import io.tablelog.core.message.LockRequest;
 import io.tablelog.core.message.LockRequest.Action;
 import io.tablelog.core.message.LockResponse;
@@ -73,6 +74,8 @@ public final class CommitDriver {
   private boolean hasBulkPhase;
   private boolean isContended;
   private boolean isVerified;
+  private boolean hasNewFiles = true;
+  private boolean isNext;
   private boolean hasRunSmallRound;
   private long lastRoundEndNanos;
   private long nearHeadSinceNanos;
@@ -229,6 +232,7 @@ public final class CommitDriver {
     return lock.sendRequest(describeLock(Action.ENQUEUE))
         .thenCompose(
             response -> {
+              isNext = response.getPosition() <= 1;
               if (response.getState() == State.QUEUED) {
                 return keepWaiting(response, Step.ENQUEUE);
               }
@@ -323,8 +327,10 @@ public final class CommitDriver {
 
   private CompletableFuture<Void> runRound(RoundSize backlog, long startNanos) {
     isContended |= backlog != RoundSize.EMPTY;
+    hasNewFiles |= backlog != RoundSize.EMPTY;
     hasRunSmallRound |= backlog == RoundSize.SMALL;
     if (backlog == RoundSize.LARGE) {
+      rounds.recordQueue();
       isVerified = policy.size() != Size.HUGE;
     }
     CompletableFuture<Void> round =
@@ -345,7 +351,13 @@ public final class CommitDriver {
   }
 
   private LockRequest.Builder describeLock(Action action) {
-    return LockRequest.newBuilder()
+    LockRequest.Builder request = LockRequest.newBuilder();
+    // A sequencer would evict the files of a job that is far from its commit.
+    if (hasNewFiles && (isNext || action == Action.EXCLUDE)) {
+      hasNewFiles = false;
+      request.setAnnouncedFiles(FileList.of(job.takeUnannouncedFiles()).toBytes());
+    }
+    return request
         .setAction(action)
         .setIsLarge(needsBulkPhase)
         .setIsContended(isContended)

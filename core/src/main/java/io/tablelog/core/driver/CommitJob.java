@@ -1,5 +1,7 @@
 package io.tablelog.core.driver;
 
+import io.tablelog.core.file.DataFile;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,13 @@ public interface CommitJob {
 
   /** Sends the commit. After a conflict the future succeeds, and the job is not finished. */
   CompletableFuture<Void> attemptCommit();
+
+  /**
+   * Returns those new files of the commit that a sequencer may need, except those of earlier calls.
+   */
+  default List<DataFile> takeUnannouncedFiles() {
+    return List.of();
+  }
 
   /** Returns whether the job has committed, or has found that it need not. */
   boolean isFinished();

@@ -249,7 +249,8 @@ public final class PredicateLock {
           lastRequest.toBuilder()
               .setAction(Action.ENQUEUE)
               .clearAcceptsPreview()
-              .clearReadVersion();
+              .clearReadVersion()
+              .clearAnnouncedFiles();
     }
     return sendWithPredicate(request).thenAccept(unused -> {});
   }
@@ -293,7 +294,7 @@ public final class PredicateLock {
                 return completedFuture(response);
               }
               getPreviewListener().accept(FileList.fromBytes(response.getPreview()));
-              return sendWithPredicate(request.clearAcceptsPreview());
+              return sendWithPredicate(request.clearAcceptsPreview().clearAnnouncedFiles());
             });
   }
 

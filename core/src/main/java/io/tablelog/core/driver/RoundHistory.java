@@ -7,7 +7,10 @@ final class RoundHistory {
   /** The round after one that is this short is short enough for other writers to wait. */
   private static final Duration SHORT_ROUND = Duration.ofMillis(600);
 
-  /** Replaces that in a queue, where each further round also delays all the jobs behind. */
+  /**
+   * Replaces that among large jobs, where each further round delays them, or meets their next
+   * commit.
+   */
   private static final Duration SHORT_QUEUED_ROUND = Duration.ofMillis(1500);
 
   /** While rounds are longer and still shrink, a job catches up without a lock. */
@@ -34,7 +37,7 @@ final class RoundHistory {
     unshrunkCount = 0;
   }
 
-  /** Records that the job has waited for its bulk phase, as others probably will. */
+  /** Records that the job competes with large ones. */
   void recordQueue() {
     shortRound = SHORT_QUEUED_ROUND;
   }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tablelog.core.expression.Predicates;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.RenewLease;
 import io.tablelog.core.lock.LockDescription;
@@ -46,6 +48,29 @@ class LockRequestTest {
             .setLock(LockRequest.newBuilder().setAction(Action.RELEASE).setIsLogged(true)));
 
     assertThat(table.commitRequest(createAppend(1)).hasAccepted()).isTrue();
+  }
+
+  @Test
+  void announcesTheOwnFilesOfAJobInTheSequencersPartitions() {
+    table.commitRequest(createGroup(0));
+    DataFile expected = table.createFiles(3, 1).get(0);
+    CommitRequest.Builder request = createExclusion(table.leaseId);
+    request
+        .getLockBuilder()
+        .setAction(Action.ENQUEUE)
+        .setAnnouncedFiles(
+            FileList.of(
+                    List.of(
+                        expected,
+                        table.createFiles(4, 1).get(0),
+                        expected.toBuilder().setPath("/elsewhere/file.parquet").build()))
+                .toBytes());
+
+    table.commitRequest(request);
+
+    assertThat(table.commitRequest(createGroup(1)).getAnnouncementsList())
+        .flatExtracting(announcement -> FileList.fromBytes(announcement.getFiles()))
+        .containsExactly(expected);
   }
 
   @Test
@@ -95,6 +120,15 @@ class LockRequestTest {
 
   private CommitRequest.Builder createAppend(long batchNumber) {
     return table.createAppend("writer", batchNumber, table.createFiles(3, 1));
+  }
+
+  private CommitRequest.Builder createGroup(long batchNumber) {
+    CommitRequest.Builder request =
+        createAppend(batchNumber)
+            .setReadVersion(table.getVersion())
+            .addReadPredicates(TestTable.bindPredicate(Predicates.equal("day", 3)));
+    request.getSequencingBuilder();
+    return request;
   }
 
   private static CommitRequest.Builder createExclusion(long leaseId) {

@@ -250,6 +250,11 @@ public final class PendingCommit {
             .collect(ImmutableSet.toImmutableSet());
   }
 
+  /** Returns the additions that are not live files with another vector. */
+  public synchronized List<DataFile> listNewFiles() {
+    return added.listFiles().stream().filter(file -> !file.hasLineage()).toList();
+  }
+
   public synchronized boolean hasAddedFiles() {
     return hasAddedFiles;
   }

@@ -2,14 +2,22 @@ package io.tablelog.client.internal.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.tablelog.client.AsyncTransaction;
 import io.tablelog.client.CommitConflictException;
 import io.tablelog.core.driver.CommitDriver;
 import io.tablelog.core.driver.CommitJob;
 import io.tablelog.core.driver.CommitPolicy;
+import io.tablelog.core.file.DataFile;
+import io.tablelog.core.file.FileList;
+import io.tablelog.core.file.StatisticsSelection;
 import io.tablelog.core.runtime.Futures;
+import io.tablelog.core.schema.Field;
+import io.tablelog.core.schema.TableDefinition;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +29,11 @@ import org.jspecify.annotations.Nullable;
  * @param <T> the job's result
  */
 public abstract class TransactionJob<T> implements CommitJob {
+  /** Keeps a lock request small. A sequencer reads any other files after the commit. */
+  private static final int MAX_ANNOUNCED_BYTE_COUNT = 256 << 10;
+
   private final AsyncTransaction transaction;
+  private final Set<String> announcedPaths = new HashSet<>();
   private final long creationNanos;
   private volatile @Nullable T result;
   private @Nullable CommitConflictException lastConflict;
@@ -82,6 +94,21 @@ public abstract class TransactionJob<T> implements CommitJob {
           transaction.updateLockPredicate();
           return CompletableFuture.completedFuture(null);
         });
+  }
+
+  @Override
+  public final List<DataFile> takeUnannouncedFiles() {
+    TableDefinition definition = transaction.getDefinition();
+    if (definition.findPrimaryKey().isEmpty()) {
+      return List.of();
+    }
+    List<DataFile> files =
+        transaction.listNewFiles().stream()
+            .filter(file -> announcedPaths.add(file.getPhysicalPath()))
+            .toList();
+    StatisticsSelection keys =
+        StatisticsSelection.of(Lists.transform(definition.getKeyFields(), Field::id));
+    return FileList.projectFiles(keys, files).limitByteCount(MAX_ANNOUNCED_BYTE_COUNT);
   }
 
   @Override
