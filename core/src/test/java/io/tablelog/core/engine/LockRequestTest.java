@@ -128,6 +128,7 @@ class LockRequestTest {
             .setReadVersion(table.getVersion())
             .addReadPredicates(TestTable.bindPredicate(Predicates.equal("day", 3)));
     request.getSequencingBuilder();
+    request.getRecordBuilder().getEntryBuilder().setRequestId(1 + batchNumber);
     return request;
   }
 

@@ -131,7 +131,7 @@ final class ContendedUpsertTest {
                           .sum()));
     }
 
-    assertThat(reservationCounts).endsWith(1);
+    assertThat(reservationCounts).containsExactly(0, 1);
     assertThat(table.getSnapshot().getRowCount()).isEqualTo((long) shardCount * deviceCount);
   }
 

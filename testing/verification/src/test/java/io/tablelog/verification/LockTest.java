@@ -3,7 +3,6 @@ package io.tablelog.verification;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tablelog.client.AsyncTransaction;
@@ -87,7 +86,9 @@ class LockTest extends ScenarioTest {
     List<DataFile> previewed = new ArrayList<>();
     holder.setPreviewListener(previewed::addAll);
     CheckedTable.PreparedAppend committed = prepareAppend("a");
-    CheckedTable.PreparedAppend upcoming = prepareAppend("a");
+    CheckedTable.PreparedAppend upcoming =
+        loop.awaitResult(
+            openTable().prepareAppend(List.of(new Row(1, "a", 1), new Row(1, "b", 1))));
     CheckedTable.PreparedAppend unrelated = prepareAppend("b");
     loop.awaitResult(committed.commitBatch(createBatchId()));
 
@@ -100,7 +101,7 @@ class LockTest extends ScenarioTest {
 
     assertThat(holder.isHolding()).isTrue();
     assertThat(previewed)
-        .containsExactlyInAnyOrderElementsOf(Iterables.concat(committed.files(), upcoming.files()));
+        .containsExactlyInAnyOrder(committed.files().get(0), upcoming.files().get(0));
     loop.awaitResult(appends);
   }
 
