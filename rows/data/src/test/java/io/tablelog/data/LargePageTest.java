@@ -3,6 +3,7 @@ package io.tablelog.data;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tablelog.client.Table;
+import io.tablelog.jobs.compaction.CompactionOptions;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +26,10 @@ class LargePageTest extends WarehouseTest {
     Table table = createTable("id bigint, text string, numbers list<bigint>");
     engine.importFiles(table, path.getParent().toString()).commitWithoutBatchId();
 
-    // The update reads single rows, and the delete copies the remaining ones.
+    // The update reads single rows, and the compaction copies the remaining ones.
     engine.updateRows(table, Map.of("id", "id"), "id % 997 = 1").commitWithoutBatchId();
     engine.deleteRows(table, "id % 3 > 0 AND id % 997 <> 1").commitWithoutBatchId();
+    engine.createCompactor(table, CompactionOptions.DEFAULT.withRewriteAll(true)).runPass();
 
     assertThat(listFiles(table)).noneMatch(file -> file.getPath().contains("lake"));
     String digest = "SELECT md5(list(t ORDER BY id)::VARCHAR) FROM ";

@@ -17,6 +17,7 @@ import io.tablelog.core.schema.TableProperties;
 import io.tablelog.jobs.Job;
 import io.tablelog.jobs.JobResult;
 import io.tablelog.jobs.rewrite.RedoPolicy;
+import io.tablelog.parquet.deletion.DeletionVectorWriter;
 import io.tablelog.planner.engine.Execution;
 import io.tablelog.planner.engine.Statement;
 import io.tablelog.storage.ObjectStore;
@@ -42,6 +43,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
 
 @Tag("slow")
 class RowChangeJobTest {
@@ -102,6 +104,48 @@ class RowChangeJobTest {
         .flatMap(DataFile::listVectorParts)
         .extracting(DeletionVector.Part::path)
         .containsExactlyInAnyOrderElementsOf(vectorKeys);
+  }
+
+  /**
+   * Half of the rows that the other commit takes are deleted, so their source rows are inserted.
+   */
+  @Test
+  void takesBackLostMatchesWithoutOpeningTheirFile() {
+    table.appendRows(createRows(0, 100));
+    String path = scanFiles().get(0).getPhysicalPath();
+    ObjectStore store = table.getTable().getObjectStore();
+    byte[] content = store.getObject(path).join().orElseThrow().bytes();
+    Merge merge = Merge.createUpsert(createRows(0, 10));
+
+    JobResult result =
+        createJob(
+                merge,
+                NO_DELAYS,
+                round -> {
+                  if (round == 1) {
+                    deletePositions(0, 3);
+                    commitMerge(Merge.createUpsert(createRows(7, 20)), () -> {});
+                    store.deleteObjects(List.of(path)).join();
+                  }
+                })
+            .commitWithoutBatchId();
+
+    store.putObject(path, content).join();
+    table.checkSerialResult(merge, result.version());
+  }
+
+  private void deletePositions(long firstPosition, long endPosition) {
+    try (Transaction delete = table.getTable().beginTransaction()) {
+      DataFile file = delete.scanFiles(Predicates.alwaysTrue()).get(0);
+      DeletionVectorWriter vectors =
+          new DeletionVectorWriter(
+              table.getTable().getObjectStore(), delete.getFileAllocator()::allocateVectorPath);
+      delete.replaceVector(
+          file,
+          vectors.addVector(file, RoaringBitmap.bitmapOfRange(firstPosition, endPosition), 0));
+      vectors.uploadVectors().join();
+      delete.commitWithoutBatchId();
+    }
   }
 
   @Test

@@ -33,6 +33,10 @@ final class ExaminedFile {
   final RoaringBitmap changed;
 
   final RoaringBitmap matched;
+
+  /** The source rows of the matches that this round adds. */
+  final MatchedSources.Builder sources = new MatchedSources.Builder();
+
   final List<OutputSegment> segments;
 
   /** Rows whose source rows have changed. They keep their matches, and lose their actions. */
@@ -66,10 +70,17 @@ final class ExaminedFile {
     appeared.or(RoaringBitmap.and(keyedRows.reevaluated().toBitmap(), live));
   }
 
-  /** A row that is evaluated again gains its matches a second time, so it also loses them. */
+  /**
+   * Returns the rows that lose matches which are not remembered. A row that is evaluated again
+   * gains its matches a second time, so it also loses them.
+   */
   RoaringBitmap findLostMatches() {
-    return RoaringBitmap.and(
-        RoaringBitmap.or(vanished, appeared), change.actions().matched().toBitmap());
+    RoaringBitmap lost =
+        RoaringBitmap.and(
+            RoaringBitmap.or(vanished, appeared), change.actions().matched().toBitmap());
+    return lost.isEmpty()
+        ? lost
+        : RoaringBitmap.andNot(lost, change.actions().sources().getPositions());
   }
 
   void addKeys(KeyMatches matches) {
@@ -120,9 +131,11 @@ final class ExaminedFile {
   }
 
   FileActions getLiveActions(DeletionVector.@Nullable Part storedPart) {
+    change.actions().sources().findMatches(live, sources);
     return new FileActions(
         new PackedBitmap(RoaringBitmap.and(changed, live)),
         new PackedBitmap(RoaringBitmap.and(matched, live)),
+        sources.build(),
         segments,
         keys.isEmpty() ? KeyedRows.NONE : KeyedRows.ofKeys(keys),
         storedPart);

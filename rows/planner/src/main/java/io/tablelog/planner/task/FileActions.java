@@ -14,6 +14,7 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param changed the positions that it deletes or updates
  * @param matched the positions that keep a source row from being inserted
+ * @param sources the source rows of some of {@code matched}
  * @param segments where the updated rows are
  * @param keyedRows empty unless the source has a condition
  * @param storedPart an uploaded part of a deletion vector with exactly {@code changed}, or null
@@ -21,15 +22,23 @@ import org.roaringbitmap.RoaringBitmap;
 public record FileActions(
     PackedBitmap changed,
     PackedBitmap matched,
+    MatchedSources sources,
     List<OutputSegment> segments,
     KeyedRows keyedRows,
     DeletionVector.@Nullable Part storedPart)
     implements Serializable {
   public static final FileActions NONE =
-      new FileActions(PackedBitmap.EMPTY, PackedBitmap.EMPTY, List.of(), KeyedRows.NONE, null);
+      new FileActions(
+          PackedBitmap.EMPTY,
+          PackedBitmap.EMPTY,
+          MatchedSources.NONE,
+          List.of(),
+          KeyedRows.NONE,
+          null);
 
   public FileActions {
     matched = matched.shareWith(changed);
+    sources = sources.sharePositions(matched);
     segments = segments.stream().map(segment -> segment.shareOrigins(changed)).toList();
   }
 
@@ -37,7 +46,7 @@ public record FileActions(
   public Optional<FileActions> outdateRows(Map<Long, Boolean> needsEvaluationByHash) {
     return keyedRows
         .outdateRows(needsEvaluationByHash)
-        .map(rows -> new FileActions(changed, matched, segments, rows, storedPart));
+        .map(rows -> new FileActions(changed, matched, sources, segments, rows, storedPart));
   }
 
   /**

@@ -69,7 +69,8 @@ public record FileChange(
     RoaringBitmap lost = actions.changed().toBitmap();
     lost.or(actions.matched().toBitmap());
     lost.and(RoaringBitmap.or(parts.iterator()));
-    return new FileChange(before, after, actions, moveVersion, new PackedBitmap(lost));
+    // Rows move only out of files that are removed.
+    return new FileChange(before, after, actions, /* moveVersion= */ 0, new PackedBitmap(lost));
   }
 
   /** Returns the cost of reading {@code file}, in bytes. */
@@ -84,9 +85,10 @@ public record FileChange(
       return weight;
     }
     if (lostRows != null) {
-      return Math.min(weight, OPEN_WEIGHT * lostRows.getView().getLongCardinality())
+      return Math.min(weight, OPEN_WEIGHT * countRejoinedRows(lostRows))
           + DESCRIPTION_WEIGHT
-          + actions.changed().getView().serializedSizeInBytes();
+          + actions.changed().getView().serializedSizeInBytes()
+          + ROW_WEIGHT * lostRows.getView().getLongCardinality();
     }
     // Each restored row may cost one page, and so may each deleted row that has a match.
     long restoredCount = after.getLiveRowCount() - before.getLiveRowCount();
@@ -100,7 +102,7 @@ public record FileChange(
 
   /** Returns the share of the driver's limit that this change takes, in bytes. */
   public long getDriverWeight() {
-    return lostRows != null && lostRows.isEmpty()
+    return lostRows != null && countRejoinedRows(lostRows) == 0
         ? getWeight()
         : getWeight() - OPEN_WEIGHT + OPEN_WEIGHT / DRIVER_OPEN_WEIGHT_DIVISOR;
   }
@@ -119,6 +121,16 @@ public record FileChange(
             new FileChange(before, null, actions, 0),
             new FileChange(null, after, FileActions.NONE, 0))
         : Stream.of(this);
+  }
+
+  /** Returns the number of lost rows whose keys must be read. */
+  private long countRejoinedRows(PackedBitmap lost) {
+    if (lost.isEmpty()) {
+      return 0;
+    }
+    RoaringBitmap rows = lost.toBitmap();
+    rows.and(actions.matched().toBitmap());
+    return RoaringBitmap.andNotCardinality(rows, actions.sources().getPositions());
   }
 
   private boolean isRenumbered() {

@@ -90,6 +90,11 @@ final class JoinCursor {
     return matchCount > 0 || hasSourceRows();
   }
 
+  /** Returns the index of the row's only match, or -1 if it has none or several. */
+  int getOnlySourceIndex() {
+    return matchCount == 1 ? firstIndexes[0] : -1;
+  }
+
   boolean hasSourceRows() {
     return !sourceRows.isEmpty();
   }

@@ -75,7 +75,7 @@ public record KeyProbe(StatementPlan plan) implements SourceRows.KeyScanner<File
     }
     TableReader reader = plan.createReader();
     ExaminedFile file = ExaminedFile.readVectors(reader, List.of(change)).get(0);
-    RoaringBitmap positions = RoaringBitmap.or(file.appeared, file.vanished);
+    RoaringBitmap positions = RoaringBitmap.or(file.appeared, file.findLostMatches());
     return positions.isEmpty()
         ? KeyCandidates.NONE
         : findCandidates(TargetFile.openFile(reader, change.getFile()), positions, filter);

@@ -46,6 +46,9 @@ public final class MatchTask implements AutoCloseable {
   private final List<ExaminedFile> files;
   private final RowOutput output;
 
+  /** The number of further matches whose source rows this task may remember. */
+  private int remainingSourceCount;
+
   /**
    * What the examined rows mean for the statement's other outputs.
    *
@@ -85,25 +88,32 @@ public final class MatchTask implements AutoCloseable {
 
   private record OpenRows(JoinCursor cursor, RowIdCursor rowIds) {}
 
-  /** Creates a task that reads ahead on up to {@code coreCount} cores. */
+  /**
+   * Creates a task that reads ahead on up to {@code coreCount} cores, as one of {@code taskCount}.
+   */
   private MatchTask(
       StatementPlan plan,
       TaskSource source,
       FileOpener opener,
       List<FileChange> changes,
-      int coreCount) {
+      int coreCount,
+      int taskCount) {
     this.plan = plan;
     this.source = source;
     this.prefetchCount = coreCount * Prefetcher.getCountPerCore(plan.engine().getTableStore());
     this.opener = opener;
     this.files = ExaminedFile.readVectors(opener.getReader(), changes);
     this.output = new RowOutput(plan, true);
+    // A change of a source row's copies evaluates its matches again.
+    remainingSourceCount =
+        plan.hasSourceCondition() ? 0 : MatchedSources.MAX_ROUND_ROW_COUNT / taskCount;
   }
 
   public static MatchTask createInDriver(
       StatementPlan plan, SourceLookup lookup, FileOpener opener, List<FileChange> changes) {
     int coreCount = Math.max(MIN_DRIVER_CORE_COUNT, Runtime.getRuntime().availableProcessors());
-    return new MatchTask(plan, TaskSource.ofLookup(lookup), opener, changes, coreCount);
+    return new MatchTask(
+        plan, TaskSource.ofLookup(lookup), opener, changes, coreCount, /* taskCount= */ 1);
   }
 
   /** Returns a task of the engine for each of {@code assignments}. */
@@ -112,6 +122,7 @@ public final class MatchTask implements AutoCloseable {
       List<SourceRows.Assignment<FileChange>> assignments,
       boolean createsDeleteFiles) {
     List<SerializableSupplier<Result>> tasks = new ArrayList<>();
+    int taskCount = assignments.size();
     for (SourceRows.Assignment<FileChange> assignment : assignments) {
       tasks.add(
           () -> {
@@ -121,7 +132,8 @@ public final class MatchTask implements AutoCloseable {
                     assignment.source().get(),
                     new FileOpener(sharedPlan.get()),
                     assignment.inputs(),
-                    /* coreCount= */ 1)) {
+                    /* coreCount= */ 1,
+                    taskCount)) {
               return task.runBothSteps(createsDeleteFiles);
             }
           });
@@ -237,6 +249,10 @@ public final class MatchTask implements AutoCloseable {
       int position = cursor.getPosition();
       if (cursor.isMatched() && plan.insertsRows()) {
         file.matched.add(position);
+        if (remainingSourceCount > 0 && cursor.getOnlySourceIndex() >= 0) {
+          remainingSourceCount--;
+          file.sources.acceptMatch(position, cursor.getOnlySourceIndex());
+        }
       }
       Action action =
           cursor.hasSourceRows() || rows.selected().contains(position)
@@ -251,9 +267,15 @@ public final class MatchTask implements AutoCloseable {
     }
   }
 
-  /** Joins the vanished rows again, which spares the driver a source index for each match. */
+  /** Joins those of the vanished rows again whose source rows the driver has not kept. */
   private MatchCounts countLostMatches() {
     MatchBuffer lost = new MatchBuffer();
+    for (ExaminedFile file : files) {
+      file.change
+          .actions()
+          .sources()
+          .findMatches(file.vanished, (position, sourceIndex) -> lost.accept(sourceIndex));
+    }
     processFiles(
         ExaminedFile::findLostMatches,
         portion -> {

@@ -39,6 +39,9 @@ final class MovedRows {
   private final int[] fileIndexes;
   private final int[] positions;
 
+  /** The remembered source index of each row, or -1. */
+  private final int[] sourceIndexes;
+
   /** The rows of a new file that came from old files, and their slots in the same order. */
   record Arrivals(RoaringBitmap positions, ImmutableIntArray slots) {
     static Arrivals createEmpty() {
@@ -59,6 +62,7 @@ final class MovedRows {
     versions = new long[slotCount];
     fileIndexes = new int[slotCount];
     positions = new int[slotCount];
+    sourceIndexes = new int[slotCount];
     Map<DataFile, RoaringBitmap> vanished = new LinkedHashMap<>();
     oldFiles.forEach(
         file ->
@@ -69,6 +73,7 @@ final class MovedRows {
             List.copyOf(vanished.keySet()), COLUMNS, file -> requireNonNull(vanished.get(file)));
     for (int index = 0; readers.hasNext(); index++) {
       int fileIndex = index;
+      MatchedSources.Cursor sources = oldFiles.get(index).change.actions().sources().openCursor();
       readLineage(
           readers.next(),
           (position, rowId, version) -> {
@@ -77,6 +82,7 @@ final class MovedRows {
             versions[slot] = version;
             fileIndexes[slot] = fileIndex;
             positions[slot] = position;
+            sourceIndexes[slot] = sources.findSourceIndex(position);
           });
     }
   }
@@ -112,6 +118,9 @@ final class MovedRows {
           oldFile.vanished.checkedRemove(positions[slot]),
           "Two live rows have rowId=%s",
           rowIds[slot]);
+      if (sourceIndexes[slot] >= 0) {
+        newFile.sources.acceptMatch(newPositions[index], sourceIndexes[slot]);
+      }
       if (oldFile.matched.contains(positions[slot])) {
         newFile.matched.add(newPositions[index]);
       }

@@ -20,6 +20,7 @@ class FileActionsTest {
         new FileActions(
             new PackedBitmap(positions.clone()),
             new PackedBitmap(positions.clone()),
+            MatchedSources.NONE,
             List.of(
                 OutputSegment.ofConsecutiveRows("data/1/1/0123456789abcdef.parquet", positions, 0)),
             KeyedRows.NONE,
