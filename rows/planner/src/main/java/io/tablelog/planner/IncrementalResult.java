@@ -6,7 +6,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.ImmutableIntArray;
 import io.tablelog.core.expression.BoundPredicate;
 import io.tablelog.core.file.DataFile;
-import io.tablelog.parquet.deletion.PositionDeleteFiles;
 import io.tablelog.parquet.store.TaskUploads;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.planner.engine.Execution;
@@ -57,7 +56,6 @@ final class IncrementalResult {
   private StatementPlan plan;
   private @Nullable SerializableSupplier<StatementPlan> broadcastPlan;
   private int roundCount;
-  private @Nullable Boolean hasExport;
 
   IncrementalResult(
       StatementPlan plan,
@@ -127,29 +125,16 @@ final class IncrementalResult {
     List<FileChange> changes = backlog.takeChanges();
     roundCount++;
     changes.forEach(change -> edits.cancelReplacement(change.getFile().getPhysicalPath()));
-    boolean createsDeleteFiles =
-        !isInHold
-            && changes.size() >= PositionDeleteFiles.MIN_PRECONVERTED_COUNT
-            && hasExport(/* mayList= */ roundCount == 1 || !runsInDriver);
     if (runsInDriver) {
-      runInDriver(isInHold ? plan.withHold() : plan, changes, createsDeleteFiles);
+      runInDriver(isInHold ? plan.withHold() : plan, changes);
     } else {
-      runOnExecutors(changes, createsDeleteFiles);
+      runOnExecutors(changes);
     }
-  }
-
-  /** A listing takes as long as the rest of a small round, for which other statements may wait. */
-  private boolean hasExport(boolean mayList) {
-    if (hasExport == null && mayList) {
-      hasExport = PositionDeleteFiles.hasExport(plan.engine().getTableStore());
-    }
-    return hasExport != null && hasExport;
   }
 
   /** Uploads updated rows, inserted rows and vectors at once, so that a round waits for one PUT. */
-  private void runInDriver(
-      StatementPlan roundPlan, List<FileChange> changes, boolean createsDeleteFiles) {
-    RowRemover remover = new RowRemover(roundPlan, createsDeleteFiles);
+  private void runInDriver(StatementPlan roundPlan, List<FileChange> changes) {
+    RowRemover remover = new RowRemover(roundPlan);
     SourceLookup lookup = changes.isEmpty() ? SourceIndex.EMPTY : source.rows().openDriverLookup();
     try (MatchTask task = MatchTask.createInDriver(roundPlan, lookup, driverOpener, changes)) {
       MatchTask.Effects effects = task.examineRows();
@@ -165,12 +150,12 @@ final class IncrementalResult {
     }
   }
 
-  private void runOnExecutors(List<FileChange> changes, boolean createsDeleteFiles) {
+  private void runOnExecutors(List<FileChange> changes) {
     var assignments = TaskAssignment.assignLookups(changes, plan, source, execution);
     List<MatchTask.Result> results =
         runWritingTasks(
             "Changing rows",
-            MatchTask.createTasks(sharePlan(), assignments, createsDeleteFiles),
+            MatchTask.createTasks(sharePlan(), assignments),
             result ->
                 Iterables.concat(
                     result.writes().outputs(),

@@ -80,9 +80,7 @@ final class JoinTracker implements ReadTracker, AutoCloseable {
       Streams.forEachPair(
           assignments.stream(),
           execution
-              .runTasks(
-                  "Joining the target",
-                  MatchTask.createTasks(sharedPlan, assignments, /* createsDeleteFiles= */ false))
+              .runTasks("Joining the target", MatchTask.createTasks(sharedPlan, assignments))
               .stream(),
           (assignment, result) -> recounted.or(applyResult(assignment.inputs(), result)));
     } else if (!backlog.isEmpty()) {
@@ -93,7 +91,7 @@ final class JoinTracker implements ReadTracker, AutoCloseable {
               source.rows().openDriverLookup(),
               driverOpener,
               changes)) {
-        recounted.or(applyResult(changes, task.runBothSteps(/* createsDeleteFiles= */ false)));
+        recounted.or(applyResult(changes, task.runBothSteps()));
       }
     }
     return recounted;

@@ -119,8 +119,7 @@ public final class MatchTask implements AutoCloseable {
   /** Returns a task of the engine for each of {@code assignments}. */
   public static List<SerializableSupplier<Result>> createTasks(
       SerializableSupplier<StatementPlan> sharedPlan,
-      List<SourceRows.Assignment<FileChange>> assignments,
-      boolean createsDeleteFiles) {
+      List<SourceRows.Assignment<FileChange>> assignments) {
     List<SerializableSupplier<Result>> tasks = new ArrayList<>();
     int taskCount = assignments.size();
     for (SourceRows.Assignment<FileChange> assignment : assignments) {
@@ -134,15 +133,15 @@ public final class MatchTask implements AutoCloseable {
                     assignment.inputs(),
                     /* coreCount= */ 1,
                     taskCount)) {
-              return task.runBothSteps(createsDeleteFiles);
+              return task.runBothSteps();
             }
           });
     }
     return tasks;
   }
 
-  public Result runBothSteps(boolean createsDeleteFiles) {
-    return new Result(examineRows(), finishWrites(new RowRemover(plan, createsDeleteFiles)));
+  public Result runBothSteps() {
+    return new Result(examineRows(), finishWrites(new RowRemover(plan)));
   }
 
   /** Evaluates the rows. Their files are complete only after {@link #finishWrites}. */

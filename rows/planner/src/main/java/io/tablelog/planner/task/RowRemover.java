@@ -8,7 +8,6 @@ import io.tablelog.core.file.DeletionVector;
 import io.tablelog.parquet.deletion.DeletedPositions;
 import io.tablelog.parquet.deletion.DeletionVectorReader;
 import io.tablelog.parquet.deletion.DeletionVectorWriter;
-import io.tablelog.parquet.deletion.PositionDeleteFiles;
 import io.tablelog.parquet.read.TableReader;
 import io.tablelog.parquet.store.Transfers;
 import io.tablelog.planner.engine.Prefetcher;
@@ -32,16 +31,9 @@ public final class RowRemover implements Serializable {
   private static final long serialVersionUID = 1;
 
   private final StatementPlan plan;
-  private final boolean createsDeleteFiles;
 
   public RowRemover(StatementPlan plan) {
-    this(plan, false);
-  }
-
-  /** Creates a remover that, if it {@code createsDeleteFiles}, also exports uncontended vectors. */
-  public RowRemover(StatementPlan plan, boolean createsDeleteFiles) {
     this.plan = plan;
-    this.createsDeleteFiles = createsDeleteFiles;
   }
 
   /** Returns, by path, the files that take the place of each file. */
@@ -50,7 +42,6 @@ public final class RowRemover implements Serializable {
     DeletionVectorWriter vectors =
         new DeletionVectorWriter(plan.getStore(), plan.allocator()::allocateVectorPath);
     Map<String, List<DataFile>> replacements = new HashMap<>();
-    Map<DataFile, RoaringBitmap> positionsByFile = new HashMap<>();
     List<Removal> copied = new ArrayList<>();
     for (Removal removal : removals) {
       DataFile file = removal.file();
@@ -61,9 +52,6 @@ public final class RowRemover implements Serializable {
       } else {
         DataFile replacement = file.withDeletionVector(addPositions(removal, parts, vectors));
         replacements.put(file.getPhysicalPath(), List.of(replacement));
-        if (createsDeleteFile(removal)) {
-          positionsByFile.put(replacement, mergeParts(removal, 0, parts));
-        }
       }
     }
     CompletableFuture<Void> upload = vectors.uploadVectors();
@@ -78,9 +66,6 @@ public final class RowRemover implements Serializable {
           removal -> replacements.put(removal.file().getPhysicalPath(), copies.takeNext()));
     }
     Transfers.awaitResult(upload);
-    if (createsDeleteFiles) {
-      PositionDeleteFiles.createFiles(plan.getStore(), positionsByFile);
-    }
     return ImmutableMap.copyOf(replacements);
   }
 
@@ -91,12 +76,9 @@ public final class RowRemover implements Serializable {
         : removal.positions().serializedSizeInBytes();
   }
 
-  /**
-   * Returns the part of {@code replacements} that a later round may add to another vector. The key
-   * of a delete file follows from its vector's newest part, so that part serves no second vector.
-   */
+  /** Returns the part of {@code replacements} that a later round may add to another vector. */
   DeletionVector.@Nullable Part findReusablePart(Removal removal, List<DataFile> replacements) {
-    if (!plan.addsPositions() || replacements.isEmpty() || createsDeleteFile(removal)) {
+    if (!plan.addsPositions() || replacements.isEmpty()) {
       return null;
     }
     List<DeletionVector.Part> parts = replacements.get(0).listVectorParts();
@@ -111,9 +93,7 @@ public final class RowRemover implements Serializable {
     DataFile file = removal.file();
     int keptCount = countKeptParts(removal);
     DeletionVector.Part stored = removal.storedPart();
-    return stored != null
-            && keptCount == file.listVectorParts().size()
-            && !createsDeleteFile(removal)
+    return stored != null && keptCount == file.listVectorParts().size()
         ? DeletionVectorWriter.createVector(file, keptCount, stored, plan.startTimeMs())
         : vectors.addPart(
             file, keptCount, mergeParts(removal, keptCount, parts), plan.startTimeMs());
@@ -131,14 +111,14 @@ public final class RowRemover implements Serializable {
             removal.file(), removal.positions().getLongCardinality());
   }
 
-  /** Returns the content of all parts that are written again, or converted. */
+  /** Returns the content of all parts that are written again. */
   private Map<DeletionVector.Part, RoaringBitmap> readMergedParts(List<Removal> removals) {
     Map<DeletionVector.Part, RoaringBitmap> parts = new HashMap<>();
     Set<DeletionVector.Part> unreadParts = new LinkedHashSet<>();
     for (Removal removal : Iterables.filter(removals, removal -> !removesAllRows(removal))) {
       DeletedPositions known = removal.knownParts();
       Streams.forEachPair(known.parts().stream(), known.bitmaps().stream(), parts::put);
-      listMergedParts(removal, createsDeleteFile(removal) ? 0 : countKeptParts(removal)).stream()
+      listMergedParts(removal, countKeptParts(removal)).stream()
           .filter(part -> !parts.containsKey(part))
           .forEach(unreadParts::add);
     }
@@ -157,10 +137,6 @@ public final class RowRemover implements Serializable {
     RoaringBitmap positions = removal.positions().clone();
     listMergedParts(removal, keptCount).forEach(part -> positions.or(parts.get(part)));
     return positions;
-  }
-
-  private boolean createsDeleteFile(Removal removal) {
-    return createsDeleteFiles && !removal.isContended();
   }
 
   private static boolean removesAllRows(Removal removal) {
