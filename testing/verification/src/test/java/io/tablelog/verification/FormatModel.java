@@ -1,11 +1,14 @@
 package io.tablelog.verification;
 
 import com.google.common.collect.Sets;
+import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.FileList;
+import io.tablelog.core.format.DataChange;
 import io.tablelog.core.format.Entry;
 import io.tablelog.core.format.LogObject;
 import io.tablelog.core.format.LogRecord;
 import io.tablelog.core.format.TableDefinitionProto;
+import io.tablelog.core.index.FileSets;
 import io.tablelog.core.log.FormatFeature;
 import io.tablelog.core.log.TableFormats;
 import io.tablelog.core.schema.TableProperties;
@@ -49,6 +52,12 @@ final class FormatModel {
     List<String> addedWriterFeatures = record.getUpgradeFormat().getWriterFeaturesList();
     if (record.hasUpgradeFormat()) {
       // An upgrade names all default features, of which the table may have some.
+      loop.checkInvariant(
+          Stream.concat(addedFeatures.stream(), addedWriterFeatures.stream())
+              .filter(feature -> !DEFAULT_FEATURES.contains(feature))
+              .noneMatch(Sets.union(readerFeatures, writerFeatures)::contains),
+          "a feature was added twice",
+          record.getUpgradeFormat());
       boolean addsFeature =
           Stream.of(
                   readerFeatures.addAll(addedFeatures), writerFeatures.addAll(addedWriterFeatures))
@@ -83,6 +92,10 @@ final class FormatModel {
             || FileList.fromBytes(record.getEntry().getData().getAdded().getInlineFiles()).stream()
                 .allMatch(file -> file.listVectorParts().size() <= 1),
         "a vector of several parts precedes its feature");
+    loop.checkInvariant(
+        readerFeatures.contains("added-positions")
+            || !usesAddedPositions(record.getEntry().getData()),
+        "added positions, or several runs of staged parts, precede their feature");
     boolean hasOldKind =
         record.getKindCase().getNumber() <= LogRecord.RECORD_CLEANUP_FIELD_NUMBER
             && record.getEntry().getChangeCase().getNumber() <= Entry.DROP_FIELD_NUMBER;
@@ -104,6 +117,15 @@ final class FormatModel {
         "the writer features differ from those that the records have used",
         writerFeatures,
         usedWriterFeatures);
+  }
+
+  /** A restore may add a file whose statistics were lost with a baseline. */
+  private static boolean usesAddedPositions(DataChange change) {
+    return !FileSets.hasOneRun(change.getAdded())
+        || !FileSets.hasOneRun(change.getRemoved())
+        || (change.getKind() != DataChange.Kind.RESTORE
+            && FileList.fromBytes(change.getAdded().getInlineFiles()).stream()
+                .anyMatch(DataFile::inheritsStatistics));
   }
 
   private void recordUsedFeatures(TableDefinitionProto definition) {

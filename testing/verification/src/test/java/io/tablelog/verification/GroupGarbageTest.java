@@ -20,7 +20,8 @@ class GroupGarbageTest extends ScenarioTest {
     Append append = prepared.append();
     List<DataFile> withdrawnFiles =
         loop.awaitResult(writer.writeFiles(append.getFileAllocator(), createRows("b")));
-    String listKey = new Upload(append.getFileAllocator().getLeaseId(), 2).createMetadataKey("a1");
+    String listKey =
+        new Upload(append.getFileAllocator().getLeaseId(), 2).createMetadataKey("0123456789abcdef");
     loop.awaitResult(writer.table.getObjectStore().putObject(listKey, new byte[1]));
     loop.awaitResult(prepared.commitBatch(createBatchId()));
     loop.awaitResult(writer.client.catalog().close());
