@@ -268,7 +268,7 @@ class InputFileTest extends WarehouseTest {
             IntStream.range(0, memberCount)
                 .mapToObj(index -> "m" + index + ": int")
                 .collect(Collectors.joining(", ", "items list<struct<", ">>")));
-    int elementCount = (int) (Runtime.getRuntime().maxMemory() / 256 / memberCount);
+    int elementCount = (int) (Runtime.getRuntime().maxMemory() / 1024 / memberCount);
     Path path = writeFile("a.jsonl", "{\"items\": [" + "{},".repeat(elementCount) + "{}]}");
 
     assertThatThrownBy(() -> appendFile(table, path)).hasMessageContainingAll("line 1", "-Xmx");

@@ -31,7 +31,7 @@ final class RecordPipeline<R extends RecordPipeline.TextRecord, T> {
   private static final int BATCH_WEIGHT = 1 << 17;
 
   /** Batches of long records exceed their weight, and reading ahead then stops at this total. */
-  private static final int MAX_PENDING_WEIGHT = 4 << 20;
+  private static final long MAX_PENDING_WEIGHT = Math.min(4 << 20, ValueBudget.MAX_VALUE_COUNT);
 
   /** One reader and one consumer cannot keep more converters busy. */
   private static final int MAX_CONVERTER_COUNT = 6;

@@ -5,11 +5,13 @@ package io.tablelog.data.input;
  * that almost fits the heap keeps the JVM in garbage collection instead of failing.
  */
 final class ValueBudget {
-  /** A value takes up to 100 bytes, and the reader's other records and the writer need the rest. */
-  private static final int HEAP_BYTES_PER_VALUE = 256;
+  /**
+   * A value takes up to 250 bytes, as a map does, and the reader's other records and the writer
+   * need the rest.
+   */
+  private static final int HEAP_BYTES_PER_VALUE = 1024;
 
-  private static final long MAX_VALUE_COUNT =
-      Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_VALUE;
+  static final long MAX_VALUE_COUNT = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_VALUE;
 
   private long valueCount;
 

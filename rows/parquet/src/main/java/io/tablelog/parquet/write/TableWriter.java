@@ -67,6 +67,10 @@ public final class TableWriter implements AutoCloseable {
   private final FileSchema schema;
   private final PartitionSplitter splitter;
   private final RowBatch pendingRows;
+
+  /** A nested value keeps its objects, so a few large rows could fill the heap. */
+  private final boolean hasNestedColumns;
+
   private final DeferredRows deferredRows;
   private final Map<Partition, FileEncoder> openFiles = new LinkedHashMap<>(16, 0.75f, true);
   private final Set<Partition> partitions = new HashSet<>();
@@ -96,6 +100,8 @@ public final class TableWriter implements AutoCloseable {
         new FileSchema(options.hasLineage() ? RowLineage.appendColumns(columns) : columns);
     this.splitter = new PartitionSplitter(definition);
     this.pendingRows = new RowBatch(schema.getColumns());
+    this.hasNestedColumns =
+        pendingRows.getFields().stream().anyMatch(field -> field.type().isNested());
     this.deferredRows = new DeferredRows(schema.getColumns(), scratch);
   }
 
@@ -158,7 +164,7 @@ public final class TableWriter implements AutoCloseable {
         options.maxOpenFileCount() == 1
             && !splitter.isInSamePartition(pendingRows, 0, rowCount - 1);
     if (completesFile
-        || (rowCount % SIZE_CHECK_ROW_COUNT == 0
+        || ((hasNestedColumns || rowCount % SIZE_CHECK_ROW_COUNT == 0)
             && pendingRows.getByteCount() >= MAX_PENDING_BYTE_COUNT)) {
       flushPendingRows();
     }
