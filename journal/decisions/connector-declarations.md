@@ -17,7 +17,7 @@ It now covers the table's key instead of the records' key, because the sink appl
 
 The other three are required by the first row that needs one. The error then names the column, which an example configuration that is copied whole would not.
 The cost is a stopped task, for instance after a `DROP COLUMN` of a source. The first version also stopped at each `ADD COLUMN`, so a column that another streamed event of the commit has is exempt.
-The scripts of earlier bugs ran from a copy that adds `tablelog.source.deferrable-key=false` to their sinks, which would not start otherwise.
+The scripts of earlier bugs ran from a copy that adds `tablelog.source.deferrable-key=false` to their sinks, which would not start otherwise. `kafka-add-columns-omits-numeric` also declares the mode of its null `numeric`.
 
 | Rejected for generated columns | Why |
 |---|---|
