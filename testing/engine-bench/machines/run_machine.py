@@ -26,7 +26,7 @@ ROLES = ("storage", "server", "sequencer", "worker", "client")
 POLL_SECONDS = 1
 # The other machines read the end of the run from the store.
 STORAGE_EXIT_DELAY_SECONDS = 8
-LOG_TAIL_BYTE_COUNT = 100_000
+LOG_BYTE_COUNT = 200_000
 
 
 class Outage(NamedTuple):
@@ -85,8 +85,10 @@ def send_request(url, method="GET"):
         return None
 
 
-def read_tail(log_file, byte_count):
-    return log_file.read_bytes()[-byte_count:]
+def read_excerpt(log_file, byte_count):
+    """Returns the file, without its middle if it exceeds `byte_count`."""
+    text = log_file.read_bytes()
+    return text if len(text) <= byte_count else text[:byte_count // 2] + b"\n...\n" + text[-byte_count // 2:]
 
 
 class Machine:
@@ -229,9 +231,9 @@ class Machine:
 
     def save_logs(self):
         for log_file in self.directory.glob("stderr"):
-            (self.arguments.output / "role.log").write_bytes(read_tail(log_file, LOG_TAIL_BYTE_COUNT))
+            (self.arguments.output / "role.log").write_bytes(read_excerpt(log_file, LOG_BYTE_COUNT))
         for log_file in self.directory.glob("engine-bench*/*/worker.log"):
-            (self.arguments.output / f"{log_file.parent.name}.log").write_bytes(read_tail(log_file, LOG_TAIL_BYTE_COUNT // 4))
+            (self.arguments.output / f"{log_file.parent.name}.log").write_bytes(read_excerpt(log_file, LOG_BYTE_COUNT // 4))
 
     def run_role(self):
         output = self.arguments.output

@@ -41,10 +41,20 @@ record Scenario(
 
   private static final String OUTAGES = "outages";
 
+  /** The check of a table with many small files mostly waits for the store. */
+  private static final int THREADS_PER_CORE = 8;
+
+  /** For all machines together. With 768 scans at once, six storage nodes dropped responses. */
+  private static final int MAX_THREAD_COUNT = 64;
+
   /** Runs this machine's jobs. Only the coordinator returns a report. */
   Optional<ScenarioReport> runScenario() throws IOException, InterruptedException {
-    int processorCount = Runtime.getRuntime().availableProcessors();
-    try (SparkSession spark = SparkTable.startSpark(deployment, List.of(format), processorCount)) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int threadCount =
+        Math.max(
+            coreCount,
+            Math.min(THREADS_PER_CORE * coreCount, MAX_THREAD_COUNT / machines.getCount()));
+    try (SparkSession spark = SparkTable.startSpark(deployment, List.of(format), threadCount)) {
       SparkTable table = new SparkTable(spark, format, Deployment.TABLE);
       double bytesPerRow = prepareTable(table);
       Optional<Measurements> measurements;
