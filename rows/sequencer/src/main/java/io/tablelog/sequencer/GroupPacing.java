@@ -50,10 +50,15 @@ final class GroupPacing {
     long uploadNanos = nowNanos - group.startNanos;
     group.isUploaded = true;
     lastFileCount = fileCount;
-    usualUploadNanos =
-        usualUploadNanos == 0
-            ? uploadNanos
-            : usualUploadNanos + (uploadNanos - usualUploadNanos) / SMOOTHING_DIVISOR;
+    if (usualUploadNanos == 0) {
+      usualUploadNanos = uploadNanos;
+    } else if (uploadNanos < usualUploadNanos) {
+      usualUploadNanos = (usualUploadNanos + uploadNanos) / 2;
+    } else {
+      // One stall must not delay the groups after it.
+      usualUploadNanos +=
+          Math.min(uploadNanos - usualUploadNanos, usualUploadNanos) / SMOOTHING_DIVISOR;
+    }
   }
 
   void recordDecision(Progress group) {

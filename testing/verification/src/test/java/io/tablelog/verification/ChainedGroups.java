@@ -147,11 +147,14 @@ final class ChainedGroups {
   private CompletableFuture<Void> sendGroups(Snapshot snapshot) {
     List<Long> precedingAttempts = new ArrayList<>();
     List<CompletableFuture<Void>> outcomes = new ArrayList<>();
+    boolean hasUnsentGroup = false;
     for (Group group : groups) {
       if (cluster.loop.drawChance(0.05)) {
+        hasUnsentGroup = true;
         precedingAttempts.add(cluster.loop.random.nextLong() | 1);
         continue;
       }
+      boolean followsUnsentGroup = hasUnsentGroup;
       boolean isLast = group.equals(groups.get(groups.size() - 1));
       SequencedWrite.Position position =
           new SequencedWrite.Position(
@@ -185,6 +188,10 @@ final class ChainedGroups {
                     return sent.outcome()
                         .thenApply(
                             committed -> {
+                              cluster.loop.checkInvariant(
+                                  !followsUnsentGroup,
+                                  "a group landed without a preceding attempt",
+                                  committed);
                               statistics.add(
                                   position.precedingAttempts().isEmpty()
                                       ? "first groups of chains"

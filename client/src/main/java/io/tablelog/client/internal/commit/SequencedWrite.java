@@ -127,8 +127,10 @@ public final class SequencedWrite {
               // A copy of a refused attempt may still land, and must not pass for this one.
               return content.members().isEmpty()
                   ? sendRequest.apply(
-                      BatchId.generateBatchId(
-                          "lease-" + lease.getId(), lease.allocateUpload().number()))
+                      isRedo
+                          ? BatchId.generateBatchId(
+                              "lease-" + lease.getId(), lease.allocateUpload().number())
+                          : commit.generateBatchId())
                   : Futures.recoverFailure(
                       commit.sendGroup(content.members(), sendRequest),
                       CommitOutcomeUnknownException.class,

@@ -177,7 +177,8 @@ final class CompactionPass {
     List<FileGroup> liveGroups = findLiveGroups(uncontested, liveFiles);
     return newFiles == null
         ? liveGroups
-        : newFiles.extendGroups(liveGroups, liveFiles.values(), others);
+        : newFiles.extendGroups(
+            liveGroups, liveFiles.values(), others, transaction.getDefinition());
   }
 
   private void declareGroups(Transaction transaction, List<FileGroup> groups) {

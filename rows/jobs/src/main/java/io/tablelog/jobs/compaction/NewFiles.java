@@ -2,6 +2,7 @@ package io.tablelog.jobs.compaction;
 
 import io.tablelog.core.file.DataFile;
 import io.tablelog.core.file.Partition;
+import io.tablelog.core.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -19,7 +20,10 @@ import java.util.stream.Collectors;
 record NewFiles(long planVersion, Predicate<DataFile> isEligible) {
   /** Adds each partition's new {@code liveFiles} to its first group, while that stays short. */
   List<FileGroup> extendGroups(
-      List<FileGroup> groups, Collection<DataFile> liveFiles, LeaseClaims otherClaims) {
+      List<FileGroup> groups,
+      Collection<DataFile> liveFiles,
+      LeaseClaims otherClaims,
+      TableDefinition definition) {
     // An upgrade gives the planned files a later version too.
     Set<DataFile> plannedFiles =
         groups.stream().flatMap(group -> group.files().stream()).collect(Collectors.toSet());
@@ -28,6 +32,7 @@ record NewFiles(long planVersion, Predicate<DataFile> isEligible) {
             .filter(file -> file.getAttributes().addedVersion().orElse(0) > planVersion)
             .filter(file -> !plannedFiles.contains(file))
             .filter(file -> isEligible.test(file) && !otherClaims.isDeclared(file))
+            .filter(file -> !otherClaims.isLeftToSequencer(file, definition))
             .sorted(CompactionPlanner.WRITE_ORDER)
             .collect(Collectors.groupingBy(DataFile::getPartition));
     List<FileGroup> extended = new ArrayList<>();
