@@ -47,3 +47,5 @@ Now one check runs in the writers. Two different changes of a key in a checkpoin
 
 The costs are a declaration for keyed DataStream changelogs, and a checkpoint's keys in the writers' heaps for parallel jobs that had no check.
 The refusal of a rebalanced Tablelog changelog moved from the submission to its first repeated key.
+A SQL upsert of 4 million unique keys at parallelism 2 took 42.4, 40.6 and 38.6 s of processor time with the check, and 34.1, 32.2 and 39.7 s without it, in alternating runs on a busy machine.
+By the sizes of its arrays, the check takes 28 to 56 bytes beside each key.
