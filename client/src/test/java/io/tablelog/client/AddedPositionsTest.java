@@ -130,6 +130,25 @@ class AddedPositionsTest extends DirectModeFixture {
     assertCompleteStatistics(fileCount);
   }
 
+  /** The committer has found the staged file live in the first attempt. */
+  @Test
+  void refusesAStaleVectorThatALaterAttemptStillHas() {
+    appendFiles(9000);
+    try (Transaction merge = scores.beginTransaction()) {
+      addParts(merge, merge.scanFiles(ALL_IDS));
+      appendFiles(1);
+      assertThatThrownBy(merge::commitWithoutBatchId).isInstanceOf(CommitConflictException.class);
+      deleteRows(Predicates.equal("id", 4500));
+
+      List<Change> changes = merge.advanceReadVersion();
+      assertThatThrownBy(merge::commitWithoutBatchId).hasMessageContaining("cannot be removed");
+      addParts(merge, changes.get(1).addedFiles());
+      merge.commitWithoutBatchId();
+    }
+
+    assertThat(scores.getSnapshot().getRowCount()).isEqualTo(9000 * 99 + 100 - 1);
+  }
+
   private long measureStagedBytes(Transaction transaction) {
     String prefix = "metadata/" + transaction.getFileAllocator().getLeaseId() + "/";
     long earlierByteCount = sumByteCounts(prefix);

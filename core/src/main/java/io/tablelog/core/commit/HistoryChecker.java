@@ -460,18 +460,44 @@ public final class HistoryChecker {
             });
   }
 
-  /** Leaves out the files that an earlier attempt found live, unless an entry has removed any. */
+  /**
+   * Leaves out the files that an earlier attempt found live, and that no entry has removed since.
+   */
   private CompletableFuture<List<FileList>> listUncheckedRemovals(
       LoadedCommit commit, TableState state) {
     VerifiedLists lists = commit.lists();
-    if (lists.liveVersion() < state.getHeader().getIncarnation()
-        || lists.liveVersion() > state.getVersion()) {
+    long liveVersion = lists.liveVersion();
+    if (liveVersion < state.getHeader().getIncarnation()
+        || liveVersion < state.getHeader().getErasure().getBaseline().getVersion()
+        || liveVersion > state.getVersion()) {
       return completedFuture(lists.removed().listFiles());
+    } else if (liveVersion == state.getVersion()) {
+      return completedFuture(lists.uncheckedRemovals());
     }
-    return findConflict(commit.readSet().withoutReads(), lists.liveVersion(), state)
-        .thenApply(
-            conflict ->
-                conflict.isEmpty() ? lists.uncheckedRemovals() : lists.removed().listFiles());
+    ReadSet removals = commit.readSet().withoutReads();
+    List<FileList> unchecked = new ArrayList<>(lists.uncheckedRemovals());
+    return LogSearch.findVersion(log, state.getSequence(), liveVersion + 1)
+        .thenComposeAsync(
+            firstSequence ->
+                log.visitRange(
+                    firstSequence,
+                    state.getSequence(),
+                    file ->
+                        Futures.mapConcurrently(
+                                file.getEntries().stream()
+                                    .filter(entry -> entry.getVersion() > liveVersion)
+                                    .toList(),
+                                1,
+                                entry ->
+                                    loadNeededFiles(removals, entry.getData())
+                                        .thenApply(removals::selectRemovedFiles))
+                            .thenApply(
+                                removed -> {
+                                  unchecked.addAll(removed);
+                                  return true;
+                                })),
+            parts.getScheduler().getUrgentExecutor())
+        .thenApply(unused -> unchecked);
   }
 
   private static Refusal refuseMissingFile(DataFile file, long version) {

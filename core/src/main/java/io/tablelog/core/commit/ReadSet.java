@@ -100,6 +100,15 @@ final class ReadSet {
     return new ReadSet(this);
   }
 
+  /** Returns this transaction's descriptions of the removed files that an entry removes too. */
+  FileList selectRemovedFiles(ChangedFiles files) {
+    FileList.Builder selected = new FileList.Builder(0);
+    for (DataFile file : Iterables.filter(files.getRemoved(), this::removesFile)) {
+      selected.addFile(removedFiles.tailSet(file).first());
+    }
+    return selected.build();
+  }
+
   /** Returns whether no entry can conflict, as for a blind append. */
   boolean isEmpty() {
     return predicates.isEmpty()

@@ -191,7 +191,7 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
 
   /** Returns this file with {@code vector} in place of any that it has. */
   public DataFile withDeletionVector(DeletionVector vector) {
-    DataFile file = withAttributes(getAttributes().withDeletionVector(vector));
+    DataFile file = withAttributes(readAttributesBeforeVector().withDeletionVector(vector));
     FileValidator.checkCardinality(file);
     return file;
   }
@@ -369,7 +369,8 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   public boolean equals(@Nullable Object other) {
     return other instanceof DataFile file
         && (compareTo(file) == 0
-            || (computePathHash() == file.computePathHash()
+            || (compareSortKeys(file) == 0
+                && hasVectorOf(file)
                 && withoutLineage().compareTo(file.withoutLineage()) == 0));
   }
 
@@ -446,6 +447,16 @@ public final class DataFile implements Comparable<DataFile>, Serializable {
   private FileAttributes readAttributesBeforeVector() {
     return FileAttributes.readAttributes(
         getFlags() & ~FileAttributes.HAS_VECTOR, new ByteReader(bytes, skipCounts(2), end));
+  }
+
+  private boolean hasVectorOf(DataFile other) {
+    return Arrays.equals(
+        bytes,
+        getVectorOffset(),
+        getIdentityEnd(),
+        other.bytes,
+        other.getVectorOffset(),
+        other.getIdentityEnd());
   }
 
   private boolean hasOnlyStatisticsOf(DataFile other) {

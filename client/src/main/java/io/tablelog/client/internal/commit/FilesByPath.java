@@ -28,7 +28,8 @@ final class FilesByPath {
   /** Removed files are counted too, because they keep their slots. */
   private int storedFileCount;
 
-  private record Block(FileList files, boolean[] isPresent) {}
+  /** The hashes spare a probe the parsing of each file that it passes. */
+  private record Block(FileList files, boolean[] isPresent, int[] pathHashes) {}
 
   /**
    * Adds those of {@code files} that are absent.
@@ -41,7 +42,11 @@ final class FilesByPath {
       if (2 * storedFileCount > slots.length) {
         growSlots();
       }
-      blocks.add(new Block(FileList.of(blockFiles), new boolean[blockFiles.size()]));
+      blocks.add(
+          new Block(
+              FileList.of(blockFiles),
+              new boolean[blockFiles.size()],
+              blockFiles.stream().mapToInt(FilesByPath::hashPath).toArray()));
       for (int fileIndex = 0; fileIndex < blockFiles.size(); fileIndex++) {
         insertFile(blocks.size() - 1, fileIndex);
       }
@@ -54,7 +59,7 @@ final class FilesByPath {
       return;
     }
     for (DataFile file : files) {
-      long slot = slots[findSlotIndex(file)];
+      long slot = slots[findSlotIndex(file, hashPath(file))];
       if (slot != 0) {
         getBlock(slot).isPresent()[getFileIndex(slot)] = false;
       }
@@ -63,7 +68,7 @@ final class FilesByPath {
 
   /** Returns the file that has the path of {@code file}, or null. */
   @Nullable DataFile findFile(DataFile file) {
-    long slot = storedFileCount == 0 ? 0 : slots[findSlotIndex(file)];
+    long slot = storedFileCount == 0 ? 0 : slots[findSlotIndex(file, hashPath(file))];
     return slot == 0 ? null : getFile(slot);
   }
 
@@ -82,7 +87,7 @@ final class FilesByPath {
   private void insertFile(int blockIndex, int fileIndex) {
     Block block = blocks.get(blockIndex);
     DataFile file = block.files().get(fileIndex);
-    int slotIndex = findSlotIndex(file);
+    int slotIndex = findSlotIndex(file, block.pathHashes()[fileIndex]);
     if (slots[slotIndex] == 0) {
       slots[slotIndex] = 1 + (long) blockIndex * MAX_BLOCK_FILE_COUNT + fileIndex;
       block.isPresent()[fileIndex] = true;
@@ -95,21 +100,26 @@ final class FilesByPath {
   }
 
   /** Returns the index of the slot with the path of {@code file}, or else of a free slot. */
-  private int findSlotIndex(DataFile file) {
-    long pathHash = file.computePathHash();
+  private int findSlotIndex(DataFile file, int pathHash) {
     int mask = slots.length - 1;
-    for (int slotIndex = (int) pathHash & mask; ; slotIndex = (slotIndex + 1) & mask) {
+    for (int slotIndex = pathHash & mask; ; slotIndex = (slotIndex + 1) & mask) {
       long slot = slots[slotIndex];
-      if (slot == 0) {
-        return slotIndex;
-      }
-      DataFile stored = getFile(slot);
-      if (stored.computePathHash() == pathHash
-          && getBlock(slot).isPresent()[getFileIndex(slot)]
-          && stored.getPhysicalPath().equals(file.getPhysicalPath())) {
+      if (slot == 0
+          || (getBlock(slot).pathHashes()[getFileIndex(slot)] == pathHash
+              && getBlock(slot).isPresent()[getFileIndex(slot)]
+              && haveSamePath(getFile(slot), file))) {
         return slotIndex;
       }
     }
+  }
+
+  private static boolean haveSamePath(DataFile left, DataFile right) {
+    return left.compareSortKeys(right) == 0
+        || left.getPhysicalPath().equals(right.getPhysicalPath());
+  }
+
+  private static int hashPath(DataFile file) {
+    return (int) file.computePathHash();
   }
 
   private void growSlots() {
