@@ -558,6 +558,10 @@ public final class CommitPipeline {
   }
 
   private void positionAppends() {
+    if (recovery != null && recovery.isExclusive()) {
+      // The lock delays these until its last group has committed, so no such group may await them.
+      indexedAppends.addAll(0, order.removeAppendsBefore(recovery::containsStep));
+    }
     LiveFiles files = order.files;
     // These have bypassed the pipeline.
     indexedAppends.removeIf(

@@ -64,6 +64,14 @@ final class ConflictRecovery implements CommitJob {
     return allowsComputation;
   }
 
+  boolean isExclusive() {
+    return lock.isExclusive();
+  }
+
+  boolean containsStep(Step step) {
+    return groups.contains(step.context);
+  }
+
   /** The batches that have waited behind the conflict join until the next attempt is sent. */
   void addGroups(Collection<AttemptContext> runningGroups) {
     if (acceptsGroups) {
@@ -84,7 +92,7 @@ final class ConflictRecovery implements CommitJob {
   boolean recordSend(List<Step> sentSteps) {
     acceptsGroups = false;
     firstSend.complete(null);
-    return sentSteps.stream().filter(step -> groups.contains(step.context)).count() < groups.size();
+    return sentSteps.stream().filter(this::containsStep).count() < groups.size();
   }
 
   void recordConflict(CommitConflictException next) {

@@ -65,6 +65,18 @@ final class StepOrder {
     invalidateSteps(index);
   }
 
+  /** Removes and returns the announced appends that precede any matching step. */
+  List<Step> removeAppendsBefore(Predicate<Step> isSelected) {
+    int endIndex = steps.size();
+    while (endIndex > 0 && !isSelected.test(steps.get(endIndex - 1))) {
+      endIndex--;
+    }
+    List<Step> appends =
+        steps.subList(0, endIndex).stream().filter(step -> step.state == State.ANNOUNCED).toList();
+    appends.forEach(this::removeStep);
+    return appends;
+  }
+
   /** Applies the next entry of the log. */
   void applyChange(Change change) {
     requireNonNull(files).applyChange(change);
