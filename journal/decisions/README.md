@@ -60,6 +60,7 @@ Each file gives a problem, the options with their figures, and the choice. A fil
 | [One Parquet reader and writer](parquet-writer.md) | |
 | [One build for all tests, and a unit tier](test-tiers.md) | |
 | [One entry for each object, group commit, or pipelining](commit-designs.md) | |
+| [One pipeline for a keyed table's newest rows](sequencer-pipeline.md) | |
 | [One planner for merges, updates and deletes](row-change-planner.md) | |
 | [One set of rules for what a table may hold](engine-conformance.md) | |
 | [One view from any server](status-page.md) | |
