@@ -19,7 +19,7 @@ One order holds groups of upserts, combined appends, merges of the sequencer's o
 | What is redone after a conflict? | Lookups in the new files, the vectors that changed, and the rows of the keys whose result changed. Their outdated rows get a vector. | Joining all groups in flight into one is simpler, but writes every row again. |
 | How do groups take a lock? | The groups that one conflict rolls back, and the batches that have waited, are one job of the commit driver. They share one redo right and one exclusive phase. | With a right for each group, only the first would pass between two merges. |
 | Which files do workers leave alone? | Those of up to 8 MiB under a sequencer's open lease that was renewed within 5 s. | A declared predicate would need a log record for each change of the partitions. |
-| When does a group start? | After half of the usual time from a group's start to the end of its upload, and at least 1 ms for each file of the last one. | A fixed interval fits one store only. |
+| When does a group start? | After half of the usual time from a group's start to the end of its upload, and at least 1 ms for each file of the last one. That estimate falls fast and rises slowly. | A fixed interval fits one store only. |
 
 ## The new records
 
@@ -32,8 +32,38 @@ One order holds groups of upserts, combined appends, merges of the sequencer's o
 | Drop, rename, schema and partition changes | An alteration is never exempt, and rolls back every step. | The ids belong to one incarnation's sequencer. | |
 | Direct mode | The same code. A chain passes through the inbox as a feature request. | | |
 
+## Measurements
+
+`experiments/upsert-pipelines` with `design=today`: 20 million keys in 8 partitions, 5 columns, the profile `s3-standard`, 40 s of warm-up and 20 s of measurement. The store, the server, the sequencer and the driver share 4 cores of a busy host.
+Each row is one run, after which every key matched the model. Rows with different load averages are not comparable, and the gains of the single steps were not separated.
+
+| Load | Sequencer | Load average | Upserts, p50 / p99 | Appends, p50 / p99 | Rows/s |
+|---|---|---|---|---|---|
+| 100,000 rows/s | 0.2.1, with a worker | 13 | 1.03 / 2.07 s | | 103,000 |
+| | pipeline, without one | 19 | 0.34 / 0.51 s | | 100,000 |
+| 300,000 rows/s | pipeline, under a profiler | 19 | 1.31 / 2.82 s | | 296,000 |
+| 100,000 rows/s, 30 direct appends/s | 0.2.1 | 21 | 26.6 / 32.2 s | 0.30 / 3.54 s | 50,000 |
+| | pipeline, before the last two fixes below | 28 to 55 | 1.50 / 3.94 s | 1.01 / 3.56 s | 105,000 |
+| 100,000 rows/s, merges of 1,000,000 rows | the same | 58 | 1.02 / 3.94 s | | 100,000 |
+| 30,000 rows/s, 30 direct appends/s, merges of 1,000 rows | pipeline, before the last fix | 159 | 2.48 / 6.41 s | 1.62 / 5.58 s | 32,000 |
+| | pipeline | 152 | 1.52 / 3.24 s | 1.10 / 4.35 s | 28,000 |
+
+The runs of the pipeline without other writers used a development build that had no filters for unsorted segments. At 300,000 rows/s, probes were 49% of its samples.
+
+The latency is paid for in requests. At 100,000 rows/s the pipeline commits 11.6 groups and 4.2 merges a second with 135 PUTs, where 0.2.1 committed 1.8 groups with 25 PUTs.
+Processor time is equal, at 12.7 µs a row against 12.9 for the sequencer and the worker, and the table has 80 files instead of 156.
+
+## Limits
+
+- Threads share a group's probes and columns, but one thread decides its keys.
+- A direct append beside a busy stream waits for the next group, so it takes about as long as an upsert.
+- Appends that another job's exclusive phase has delayed exceed their 1 s, and land during the redo. The groups then conflict again and take an exclusive phase themselves.
+- The simulation has chains and announcements, but neither reused row ids nor the pipeline's own code. `PipelineTest` compares those with a model.
+
 ## What went wrong
 
 - With a shared lease, a purge took every masked output and marker file of a sequencer for an earlier deletion, because it dated vectors by their transaction's pin. A group that only adds markers had also left the garbage chain. An existing test found the second, and reading its cause the first.
 - A filter for every segment raised a sorted file's index above 8 bytes a row. Only unsorted ranges have one.
 - A release after a lock's last entry left its logged form in effect, which stalled another direct writer for 3 s. The randomized model test showed it as a timeout.
+- A worker's short compaction also takes the files that arrived after its plan, and took the sequencer's with them.
+- A group that was redone under the sequencer's exclusive lock named announced appends that this lock delayed, and waited up to 1.3 s for its refusal. They now follow the lock's last group.
