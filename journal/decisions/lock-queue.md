@@ -35,7 +35,7 @@ The new release also has added positions and the sequencer's pipeline, so this t
 Merges on shared files finish 1.4 to 2 times sooner, and a delete no longer waits for the queue. **The streams pay for it.** Without a budget, exclusive phases took 30 to 35% of the time instead of 9 to 19%, and beside upserts each took 0.41 to 0.48 s instead of 0.28 to 0.30 s.
 The upserts' median rose by half or more, and their p99 did not fall.
 
-On two cores, with every storage request 300 ms slower, twenty merges with shared keys all committed beside upserts, the last after 112 s. Upserts took 4.5 / 8.7 s, and a delete up to 45 s: on such a store all jobs have similar first rounds, and so keep their order.
+Before the pipeline and the last three changes below, on two cores with every storage request 300 ms slower, twenty merges with shared keys all committed beside upserts, the last after 112 s. Upserts took 4.5 / 8.7 s, and a delete up to 45 s: on such a store all jobs have similar first rounds, and so keep their order.
 
 The whole job ran on 23 machines of shared hosts, once for each row:
 
