@@ -17,8 +17,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.data.GenericDeleteFilter;
 import org.apache.iceberg.data.IdentityPartitionConverters;
 import org.apache.iceberg.data.InternalRecordWrapper;
 import org.apache.iceberg.data.Record;
@@ -68,15 +70,20 @@ record IcebergReader(RESTCatalog catalog) implements TableReader {
   static CloseableIterable<Record> openFile(org.apache.iceberg.Table table, FileScanTask task) {
     Map<Integer, ?> constants =
         PartitionUtil.constantsMap(task, IdentityPartitionConverters::convertConstant);
-    return Parquet.read(table.io().newInputFile(task.file()))
-        .project(table.schema())
-        .withNameMapping(
-            NameMappingParser.fromJson(
-                table.properties().get(TableProperties.DEFAULT_NAME_MAPPING)))
-        .filter(task.residual())
-        .createReaderFunc(
-            stored -> GenericParquetReaders.buildReader(table.schema(), stored, constants))
-        .build();
+    GenericDeleteFilter deletes =
+        new GenericDeleteFilter(table.io(), task, table.schema(), table.schema());
+    // If the file has deleted rows, this schema also has the row's position as its last column.
+    Schema schema = deletes.requiredSchema();
+    return deletes.filter(
+        Parquet.read(table.io().newInputFile(task.file()))
+            .project(schema)
+            .withNameMapping(
+                NameMappingParser.fromJson(
+                    table.properties().get(TableProperties.DEFAULT_NAME_MAPPING)))
+            .filter(task.residual())
+            .createReaderFunc(
+                stored -> GenericParquetReaders.buildReader(schema, stored, constants))
+            .build());
   }
 
   private static List<Object> decodeRow(List<Field> fields, Record record) {

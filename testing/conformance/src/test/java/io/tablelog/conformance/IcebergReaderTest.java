@@ -293,6 +293,8 @@ class IcebergReaderTest {
     assertThat(engines.iceberg.loadTable(table).newScan().planFiles()).hasSize(dayCount);
 
     engines.dataEngine.deleteRows(table, "id = 0").commitWithoutBatchId();
+    assertThat(table.getObjectStore().listObjects(ExportKeys.DELETES_PREFIX, "").join().objects())
+        .isEmpty();
 
     assertThat(readRecords(IcebergGenerics.read(engines.iceberg.loadTable(table)).build()))
         .map(record -> createRow(record.get(0), record.get(1)))
