@@ -63,6 +63,8 @@ Processor time is equal, at 12.7 µs a row against 12.9 for the sequencer and th
 ## What went wrong
 
 - With a shared lease, a purge took every masked output and marker file of a sequencer for an earlier deletion, because it dated vectors by their transaction's pin. A group that only adds markers had also left the garbage chain. An existing test found the second, and reading its cause the first.
+- A group that was delayed across a complete purge committed its earlier file, with a deleted row that still held the purged value. The log now refuses a `first_read_version` below the erasure baseline. A model-made review found it.
+- A group whose response was lost never completed if the follower read its entry before its predecessor had an outcome. The same review found it.
 - A filter for every segment raised a sorted file's index above 8 bytes a row. Only unsorted ranges have one.
 - A release after a lock's last entry left its logged form in effect, which stalled another direct writer for 3 s. The randomized model test showed it as a timeout.
 - A worker's short compaction also takes the files that arrived after its plan, and took the sequencer's with them.

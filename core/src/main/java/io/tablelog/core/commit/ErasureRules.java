@@ -16,12 +16,20 @@ import org.jspecify.annotations.Nullable;
 final class ErasureRules {
   private ErasureRules() {}
 
-  /** The entries up to the baseline have lost what a conflict check compares. */
+  /**
+   * The entries up to the baseline have lost what a conflict check compares. Files that were copied
+   * from an earlier version without a pin may hold values that have been erased since.
+   */
   static @Nullable Refusal checkReadVersion(
       CommitRequest request, LoadedCommit commit, TableHeaderOrBuilder header) {
+    long firstReadVersion = commit.record().getEntry().getData().getFirstReadVersion();
+    long oldestVersion =
+        firstReadVersion == 0
+            ? request.getReadVersion()
+            : Math.min(firstReadVersion, request.getReadVersion());
     return !commit.readSet().isEmpty()
-            && request.getReadVersion() < header.getErasure().getBaseline().getVersion()
-        ? RecordRules.refuseExpiredVersion(request.getReadVersion())
+            && oldestVersion < header.getErasure().getBaseline().getVersion()
+        ? RecordRules.refuseExpiredVersion(oldestVersion)
         : null;
   }
 

@@ -84,6 +84,9 @@ public final class CommitPipeline {
   /** Those of the operations that have not ended which read rows. */
   private final Set<AttemptContext> runningGroups = new HashSet<>();
 
+  /** The sent steps whose requests have failed, until their predecessors have outcomes. */
+  private final Set<Step> failedSentSteps = new HashSet<>();
+
   private @Nullable ConflictRecovery recovery;
 
   /** The operations that have not ended. */
@@ -219,12 +222,16 @@ public final class CommitPipeline {
     }
     long minVersion = step.minVersion;
     boolean isBehind = minVersion > getFollowedVersion();
+    boolean needsHead = step.needsHead;
     step.state = State.COMPUTING;
+    step.needsHead = false;
     step.computesAsFirst = false;
     loop.observeOutcome(
         runBlocking(
             () -> {
-              if (isBehind) {
+              if (needsHead) {
+                follower.followToConfirmedHead();
+              } else if (isBehind) {
                 follower.followToKnownHead(minVersion);
               }
               return requireNonNull(step.operation).computeAttempt(context);
@@ -315,6 +322,9 @@ public final class CommitPipeline {
       }
     } else if (hasPosition) {
       step.failure = failure;
+      failedSentSteps.add(step);
+      // A running computation no longer sees this step's edits, although they may have committed.
+      order.invalidateSteps(order.steps.indexOf(step));
     } else {
       operation.recordFailure(requireNonNull(failure));
       endOperation(step);
@@ -323,6 +333,13 @@ public final class CommitPipeline {
 
   /** A refusal may be due to that of a predecessor, so they are handled in their order. */
   private void handleRefusals() {
+    for (Step step : List.copyOf(failedSentSteps)) {
+      if (!order.steps.contains(step)) {
+        // The follower has read its entry, so the failure was that of a response.
+        failedSentSteps.remove(step);
+        recordOutcome(step, requireNonNull(step.attempt), /* response= */ null, step.failure);
+      }
+    }
     boolean havePredecessorsCommitted = true;
     for (Step step : List.copyOf(order.steps)) {
       if (step.state == State.SENT && step.committed == null) {
@@ -337,6 +354,7 @@ public final class CommitPipeline {
 
   private void handleRefusal(Step step, Throwable failure, boolean havePredecessorsCommitted) {
     AttemptContext context = requireNonNull(step.context);
+    failedSentSteps.remove(step);
     order.invalidateSteps(order.steps.indexOf(step));
     step.resetAttempt();
     if (failure instanceof GroupRefusedException refusal) {
@@ -350,7 +368,7 @@ public final class CommitPipeline {
         || failure instanceof FilesAlreadyAddedException
         || failure instanceof VersionExpiredException) {
       replaceWrite(context);
-      step.minVersion = failure instanceof VersionExpiredException ? getFollowedVersion() + 1 : 0;
+      step.needsHead = failure instanceof VersionExpiredException;
       if (++step.failureCount == MAX_FAILURE_COUNT) {
         failStep(step, failure);
       }
@@ -511,6 +529,8 @@ public final class CommitPipeline {
   private void replaceWrite(AttemptContext context) {
     var unused = context.write.thenAccept(SequencedWrite::close);
     context.write = beginWrite();
+    // No file of the previous write is used again.
+    context.firstReadVersion = 0;
   }
 
   /** Reads the entries of committed steps, and finds out whether an admitted append has landed. */

@@ -53,6 +53,9 @@ final class Step {
   /** The version that the file list must reach before the next computation. */
   long minVersion;
 
+  /** Whether the next computation must start from the confirmed head. */
+  boolean needsHead;
+
   int conflictCount;
   int failureCount;
 
