@@ -50,13 +50,18 @@ Each row is one run, after which every key matched the model. Rows with differen
 
 The runs of the pipeline without other writers used a development build that had no filters for unsorted segments. At 300,000 rows/s, probes were 49% of its samples.
 
-The latency is paid for in requests. At 100,000 rows/s the pipeline commits 11.6 groups and 4.2 merges a second with 135 PUTs, where 0.2.1 committed 1.8 groups with 25 PUTs.
+In the full-size job on a cluster, with 20 merges that overlap the streams' files, the pipeline before the last two fixes gave upserts 2.1 / 8.3 s and appends 1.8 / 6.4 s.
+An earlier run with the lock queue and the serial sequencer, and with other options, gave 0.92 / 7.1 s and 0.53 / 2.9 s. Every merge, delete and worker's compaction rolls back the groups in flight, and the appends behind them wait.
+So the gain is shown only for streams without such jobs.
+
+Lower latency costs requests. At 100,000 rows/s the pipeline commits 11.6 groups and 4.2 merges a second with 135 PUTs, where 0.2.1 committed 1.8 groups with 25 PUTs.
 Processor time is equal, at 12.7 µs a row against 12.9 for the sequencer and the worker, and the table has 80 files instead of 156.
 
 ## Limits
 
 - Threads share a group's probes and columns, but one thread decides its keys.
 - A direct append beside a busy stream waits for the next group, so it takes about as long as an upsert.
+- A combined append waits up to 1 s behind delayed groups, and then up to 1 s more as a direct one.
 - Appends that another job's exclusive phase has delayed exceed their 1 s, and land during the redo. The groups then conflict again and take an exclusive phase themselves.
 - The simulation has chains and announcements, but neither reused row ids nor the pipeline's own code. `PipelineTest` compares those with a model.
 
