@@ -24,7 +24,7 @@ Each file gives a problem, the options with their figures, and the choice. A fil
 | [Comparing the Spark connector with Delta Lake, and with Spark's own suites](spark-differential.md) | |
 | [Conditional replacement in a directory](local-replace.md) | |
 | [Conditions: listing what is safe](standard-dialect.md) | |
-| [Converting deletion vectors for Iceberg readers](vector-conversion.md) | |
+| [Converting deletion vectors for Iceberg readers](vector-conversion.md) | in part, [exports on demand](exports-on-demand.md) |
 | [Creating or replacing a table with its rows](atomic-create.md) | |
 | [Declarations in place of the connectors' guesses](connector-declarations.md) | |
 | [Decisions in the commit protocol](commit-protocol.md) | |
@@ -56,7 +56,8 @@ Each file gives a problem, the options with their figures, and the choice. A fil
 | [Merges beside streams](merge-redo.md) | |
 | [Migration in place](migration.md) | |
 | [Mutation testing of the protocol's rules](mutation-testing.md) | |
-| [One Iceberg export for all servers](shared-export.md) | |
+| [One Iceberg export for all servers](shared-export.md) | in part, [exports on demand](exports-on-demand.md) |
+| [Iceberg loads that write only what their reader opens](exports-on-demand.md) | |
 | [One Parquet reader and writer](parquet-writer.md) | |
 | [One build for all tests, and a unit tier](test-tiers.md) | |
 | [One entry for each object, group commit, or pipelining](commit-designs.md) | |

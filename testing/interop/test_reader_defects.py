@@ -178,6 +178,7 @@ def test_count_with_deletion_vectors(warehouse):
         pytest.param(
             "-v3",
             marks=pytest.mark.xfail(
+                polars.__version__.startswith("1.38."),
                 reason="iceberg-polars-tail-panics-on-format-3",
                 raises=polars.exceptions.PanicException,
                 strict=True,
