@@ -63,6 +63,7 @@ Each file gives a problem, the options with their figures, and the choice. A fil
 | [One entry for each object, group commit, or pipelining](commit-designs.md) | |
 | [One pipeline for a keyed table's newest rows](sequencer-pipeline.md) | |
 | [One planner for merges, updates and deletes](row-change-planner.md) | |
+| [Positions are added without describing the file again](added-positions.md) | |
 | [One set of rules for what a table may hold](engine-conformance.md) | |
 | [One view from any server](status-page.md) | |
 | [Overload, recovery and server health](overload.md) | |
@@ -105,6 +106,7 @@ Each file gives a problem, the options with their figures, and the choice. A fil
 | [The sequencer's cycle, index and vectors](sequencer-cycle.md) | |
 | [The server's JVM options](server-jvm.md) | |
 | [The server's request path and its memory](server-limits.md) | |
+| [Typed purposes of entries and leases](typed-purposes.md) | |
 | [Upserts beside appends, merges and compaction](upserts-beside-other-jobs.md) | |
 | [Upserts from Spark](spark-upserts.md) | |
 | [What a complete purge means](purge-version.md) | |
