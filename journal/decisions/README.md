@@ -103,6 +103,7 @@ Each file gives a problem, the options with their figures, and the choice. A fil
 | [The part cache and searches by statistics](part-cache.md) | |
 | [The plan path, and overload](plan-path.md) | |
 | [The row-level change feed](change-feed.md) | |
+| [Reading a range of the change feed](feed-ranges.md) | |
 | [The sequencer's cycle, index and vectors](sequencer-cycle.md) | |
 | [The server's JVM options](server-jvm.md) | |
 | [The server's request path and its memory](server-limits.md) | |

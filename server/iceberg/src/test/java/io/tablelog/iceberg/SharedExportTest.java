@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
@@ -380,7 +381,10 @@ final class SharedExportTest extends CatalogFixture {
     assertThat(loads)
         .allSatisfy(
             load -> assertThat(planFiles(load.join().newScan())).isEqualTo(listExpectedFiles()));
-    assertThat(writtenKeys).filteredOn(key -> key.endsWith(".parquet")).hasSize(3 * 600);
+    // A hedged request repeats its key.
+    assertThat(Set.copyOf(writtenKeys))
+        .filteredOn(key -> key.endsWith(".parquet"))
+        .hasSize(3 * 600);
   }
 
   @Test
