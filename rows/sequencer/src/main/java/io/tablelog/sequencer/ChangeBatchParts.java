@@ -35,14 +35,15 @@ public final class ChangeBatchParts {
     ChangeBatch.checkSize(
         parts.stream().mapToLong(ChangeBatch::getChangeCount).sum(),
         parts.stream().mapToLong(ChangeBatch::getByteCount).sum());
+    checkArgument(
+        parts.stream().allMatch(part -> part.getDefinition().equals(first.getDefinition())),
+        "The parts of a change batch have different table definitions");
     RowBatch rows = new RowBatch(first.getRows().getFields());
+    rows.reserveRows(parts.stream().map(ChangeBatch::getRows).toList());
     List<NamedFields> columnSets =
         parts.stream().flatMap(part -> part.getColumnSets().stream()).distinct().toList();
     ImmutableIntArray.Builder operations = ImmutableIntArray.builder();
     for (ChangeBatch part : parts) {
-      checkArgument(
-          part.getDefinition().equals(first.getDefinition()),
-          "The parts of a change batch have different table definitions");
       rows.appendRange(part.getRows(), 0, part.getChangeCount());
       int[] setIndexes = part.getColumnSets().stream().mapToInt(columnSets::indexOf).toArray();
       for (int index = 0; index < part.getChangeCount(); index++) {

@@ -206,7 +206,7 @@ public final class BinaryVector extends ScalarVector {
     }
   }
 
-  private void reserveValues(int count, int byteCount) {
+  void reserveValues(int count, int byteCount) {
     if (size + count >= offsets.length) {
       offsets = Arrays.copyOf(offsets, growCapacity(offsets.length, size + count + 1));
     }

@@ -72,6 +72,20 @@ public final class RowBatch {
     rowCount += end - start;
   }
 
+  /** Makes room for the byte strings of {@code sources}, so that appending them copies no array. */
+  public void reserveRows(List<RowBatch> sources) {
+    int count = sources.stream().mapToInt(RowBatch::getRowCount).sum();
+    for (int index = 0; index < columns.length; index++) {
+      if (columns[index] instanceof BinaryVector vector) {
+        long byteCount = 0;
+        for (RowBatch source : sources) {
+          byteCount += source.columns[index].getByteCount();
+        }
+        vector.reserveValues(count, Math.toIntExact(byteCount));
+      }
+    }
+  }
+
   /** Like {@link #appendRange}, for the rows at {@code rowIndexes[start, end)}. */
   public void appendSelection(RowBatch source, int[] rowIndexes, int start, int end) {
     for (int index = 0; index < columns.length; index++) {

@@ -1,6 +1,7 @@
 package io.tablelog.flink.sink.commit;
 
 import com.google.common.collect.Lists;
+import com.google.common.math.IntMath;
 import io.tablelog.client.internal.support.ScratchDirectory;
 import io.tablelog.parquet.store.FileStores;
 import io.tablelog.parquet.store.Transfers;
@@ -13,6 +14,7 @@ import io.tablelog.storage.ObjectStore;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
+import java.math.RoundingMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +25,12 @@ import java.util.TreeMap;
 /** The shards of a large change batch, in temporary files. Their tasks run in succession. */
 final class SpilledShards implements ShardedCommit.Shards, AutoCloseable {
   private static final int READ_THREAD_COUNT = 8;
+
+  /**
+   * Divides a chunk of 8 MiB into parts of about 256 KiB. G1 does not move an array of over 512
+   * KiB, so larger parts fragment the heap until it has no room for their concatenation.
+   */
+  private static final int MIN_PART_COUNT = 32;
 
   private final ScratchDirectory scratch =
       new ScratchDirectory(WriterOptions.DEFAULT.temporaryDirectory());
@@ -39,15 +47,16 @@ final class SpilledShards implements ShardedCommit.Shards, AutoCloseable {
 
   /** Appends {@code changes} to the shards of their keys. */
   void addChanges(ChangeBatch changes) {
+    int partsPerShard = IntMath.divide(MIN_PART_COUNT, maxShardCount, RoundingMode.CEILING);
     try {
-      for (var shard :
+      for (var part :
           ChangeBatchParts.splitByKey(
-                  ChangeBatchParts.omitSupersededChanges(changes), maxShardCount)
+                  ChangeBatchParts.omitSupersededChanges(changes), maxShardCount * partsPerShard)
               .entrySet()) {
-        List<Path> paths =
-            pathsByShard.computeIfAbsent(shard.getKey(), unused -> new ArrayList<>());
-        Path path = scratch.getPath().resolve(shard.getKey() + "-" + paths.size());
-        paths.add(Files.write(path, shard.getValue().toBytes()));
+        int shardIndex = part.getKey() / partsPerShard;
+        List<Path> paths = pathsByShard.computeIfAbsent(shardIndex, unused -> new ArrayList<>());
+        Path path = scratch.getPath().resolve(shardIndex + "-" + paths.size());
+        paths.add(Files.write(path, part.getValue().toBytes()));
       }
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot write a shard of a change batch", e);
