@@ -60,6 +60,7 @@ The whole job ran on 23 machines of shared hosts, once for each row:
 ## Options that lost
 
 - **A logged form in new fields.** Every meaning fitted the flags of 0.2.1, which honours them in nearly the same way.
+- **Short jobs that pass a lock with a logged wait.** That lock then waited for the short job in memory, the short job for another process's lock in the log, and that one for the first. A model-made test with two direct writers found the deadlock.
 - **One lane for all jobs.** A delete would wait for the bulk phase of a merge, although its commit costs that merge no more than a group does.
 - **Aging by time.** Once twenty merges had aged, a short job would wait for all of them. Only the oldest waiter ages.
 - **Key hashes from streams.** A batch of 200 rows really conflicts with a merge of 1% of the keys 87% of the time. The prototype is in `experiments/locks/prototype`.

@@ -19,10 +19,16 @@ public final class QueuedLock {
 
   static final long NO_SEQUENCE = -1;
 
-  /** Aged locks first, and then the shortest jobs. Those of similar length keep their order. */
+  /**
+   * The locks that wait in the log come first, in its order: other processes wait for them in that
+   * order, so any other could deadlock. Aged locks follow, and then the shortest jobs. Those of
+   * similar length keep their order.
+   */
   static final Comparator<QueuedLock> GRANT_ORDER =
       Comparator.<QueuedLock>comparingLong(
-              lock -> lock.passCount >= MAX_PASS_COUNT ? -1 : lock.workClass)
+              lock -> lock.hasLoggedWait() ? lock.loggedSequence : Long.MAX_VALUE)
+          .thenComparingLong(lock -> lock.hasLoggedWait() ? lock.leaseId : 0)
+          .thenComparingLong(lock -> lock.passCount >= MAX_PASS_COUNT ? -1 : lock.workClass)
           .thenComparingLong(lock -> lock.waitNumber);
 
   final long leaseId;
@@ -116,6 +122,10 @@ public final class QueuedLock {
 
   boolean hasLoggedForm() {
     return hasLoggedExclusivePhase || loggedSequence != NO_SEQUENCE;
+  }
+
+  private boolean hasLoggedWait() {
+    return awaitsLog && loggedSequence != NO_SEQUENCE;
   }
 
   boolean hasBulkPhase() {

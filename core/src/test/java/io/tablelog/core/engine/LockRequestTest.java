@@ -15,7 +15,10 @@ import io.tablelog.core.message.LockRequest;
 import io.tablelog.core.message.LockRequest.Action;
 import io.tablelog.core.message.LockResponse.State;
 import io.tablelog.core.message.Refusal;
+import io.tablelog.core.runtime.Futures;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -43,11 +46,26 @@ class LockRequestTest {
     assertThat(table.commitRequest(createAppend(1)).hasRetryAfterMs()).isTrue();
     assertThat(table.commitRequest(createAppend(2).setLockLeaseId(leaseId)).hasAccepted()).isTrue();
     assertThat(table.engine.describeLocks().join()).isEmpty();
-    table.commitRequest(
-        createRequest(leaseId)
-            .setLock(LockRequest.newBuilder().setAction(Action.RELEASE).setIsLogged(true)));
+    table.commitRequest(createRelease(leaseId));
 
     assertThat(table.commitRequest(createAppend(1)).hasAccepted()).isTrue();
+  }
+
+  /** If the short job passed in its process only, the three waiters would form a cycle. */
+  @Test
+  void grantsTheLocksOfSeveralProcessesInTheirLoggedOrder() throws Exception {
+    TableEngine firstProcess = table.startEngine("");
+    TableEngine secondProcess = table.startEngine("");
+    long holderLeaseId = table.openLease(false);
+    table.commitRequest(createExclusion(holderLeaseId));
+    CompletableFuture<Void> longJob = runLockingJob(firstProcess, /* workMs= */ 1000);
+    CompletableFuture<Void> otherJob = runLockingJob(secondProcess, /* workMs= */ 1000);
+    CompletableFuture<Void> shortJob = runLockingJob(firstProcess, /* workMs= */ 1);
+
+    table.commitRequest(createRelease(holderLeaseId));
+
+    CompletableFuture.allOf(longJob, otherJob, shortJob).get(60, TimeUnit.SECONDS);
+    assertThat(firstProcess.describeLocks().join()).isEmpty();
   }
 
   @Test
@@ -110,6 +128,28 @@ class LockRequestTest {
     assertRejected(
         request -> request.getRecordBuilder().getRenewLeaseBuilder().setEarlierPinnedVersion(1),
         "only a lease_id");
+  }
+
+  /** Returns once the job waits. The future completes after it has had its exclusive phase. */
+  private CompletableFuture<Void> runLockingJob(TableEngine engine, long workMs) {
+    long leaseId = table.openLease(false);
+    engine.confirmHead().join();
+    CommitRequest.Builder request = createExclusion(leaseId);
+    request.getLockBuilder().setWorkMs(workMs);
+    assertThat(engine.submitCommit(request.build()).join().getLock().getState())
+        .isEqualTo(State.ACTIVE);
+    return Futures.repeatStep(
+            () ->
+                engine
+                    .submitCommit(request.build())
+                    .thenApply(response -> response.getLock().getState() != State.EXCLUSIVE))
+        .thenCompose(unused -> engine.submitCommit(createRelease(leaseId).build()))
+        .thenAccept(unused -> {});
+  }
+
+  private static CommitRequest.Builder createRelease(long leaseId) {
+    return createRequest(leaseId)
+        .setLock(LockRequest.newBuilder().setAction(Action.RELEASE).setIsLogged(true));
   }
 
   private void assertRejected(Consumer<CommitRequest.Builder> edit, String expectedText) {
