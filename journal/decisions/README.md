@@ -104,11 +104,11 @@ Each file gives a problem, the options with their figures, and the choice. A fil
 | [The plan path, and overload](plan-path.md) | |
 | [The row-level change feed](change-feed.md) | |
 | [Reading a range of the change feed](feed-ranges.md) | |
-| [The sequencer's cycle, index and vectors](sequencer-cycle.md) | |
+| [The sequencer's cycle, index and vectors](sequencer-cycle.md) | [The pipeline](sequencer-pipeline.md), for the cycle |
 | [The server's JVM options](server-jvm.md) | |
 | [The server's request path and its memory](server-limits.md) | |
 | [Typed purposes of entries and leases](typed-purposes.md) | |
-| [Upserts beside appends, merges and compaction](upserts-beside-other-jobs.md) | |
+| [Upserts beside appends, merges and compaction](upserts-beside-other-jobs.md) | [One queue of locks](lock-queue.md) and [the pipeline](sequencer-pipeline.md) |
 | [Upserts from Spark](spark-upserts.md) | |
 | [What a complete purge means](purge-version.md) | |
 | [What a user's SQL may do](user-sql.md) | |
