@@ -264,14 +264,16 @@ final class DeletedValueSearch {
     if (change.getKind() != DataChange.Kind.RESTORE && beganLater.orElse(true)) {
       added.stream()
           .filter(file -> file.getDeletedRowCount() > 0)
-          // A merge of marker files copies their deleted keys.
-          .filter(
-              file ->
-                  !(removesEarlierVector && isCompaction(change) && MarkerFiles.isMarkerFile(file)))
+          .filter(file -> !(removesEarlierVector && mayCopyMarkers(change, file)))
           .map(FileRedaction::getContentHash)
           .filter(hash -> isLaterByHash.getOrDefault(hash, beganLater.isPresent()))
           .forEach(laterVectorHashes::add);
     }
+  }
+
+  /** A merge copies markers, and a delete that replaces a marker copies its file as digests. */
+  private static boolean mayCopyMarkers(DataChange change, DataFile added) {
+    return isCompaction(change) ? MarkerFiles.isMarkerFile(added) : MarkerFiles.holdsDigests(added);
   }
 
   private void addLease(long endSequence, Lease lease) {

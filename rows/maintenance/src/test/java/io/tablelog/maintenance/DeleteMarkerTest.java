@@ -16,6 +16,7 @@ import io.tablelog.sequencer.MarkerEraser;
 import io.tablelog.storage.MemoryObjectStore;
 import io.tablelog.storage.ObjectInfo;
 import io.tablelog.storage.ObjectStore;
+import io.tablelog.testing.KnownBugs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -27,6 +28,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -247,6 +249,61 @@ class DeleteMarkerTest extends WarehouseTest {
     assertThat(readIds()).containsExactly(2);
     table.restoreVersion(version);
     assertThatThrownBy(() -> commitChanges(0, "u,2,2001-01-01")).hasMessageContaining("2021-01-10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeWaitsForADigestThatALaterDeleteHasCopied(boolean isStatement) throws Exception {
+    commitChanges(0, "d,1,30", "d,2,30");
+    long version = table.getSnapshot().getVersion();
+    assertThat(purgeUsers(version, NO_RETENTION).complete()).isFalse();
+    Path file = Files.writeString(directory.resolve("rows.csv"), "id,seen\n2,5");
+    engine.appendRows(table, RowSource.ofFiles(List.of(file))).commitWithoutBatchId();
+
+    // The lower marker of id=2 replaces the stored one, which copies the digest of id=1.
+    if (isStatement) {
+      engine.deleteRows(table, "id = 2").commitWithoutBatchId();
+    } else {
+      commitChanges(0, "d,2,5");
+    }
+
+    assertThat(purgeUsers(version, NO_RETENTION).delays())
+        .map(delay -> delay.cause().name())
+        .containsExactly("DELETE_MARKERS");
+    elapsedTime = Duration.ofDays(20).plusMinutes(10);
+    assertThat(purgeUsers(version, NO_RETENTION).complete()).isTrue();
+  }
+
+  @Test
+  void refusesAnInsertBetweenAnEarlierMarkerAndAnExpiredOne() throws Exception {
+    catalog.dropTable("users");
+    table =
+        catalog.createTable(
+            "users",
+            TableDefinition.parseText("id int, seen date", "id")
+                .withPrimaryKey(List.of("id"), "seen"));
+    List<Integer> ids = IntStream.range(0, 64).boxed().toList();
+    for (String change : List.of("d,%d,2020-01-05", "u,%d,2020-01-07", "d,%d,2020-01-09")) {
+      commitChanges(0, ids.stream().map(change::formatted).toArray(String[]::new));
+    }
+    // Each file expires at a random age of 13 to 20 days, so a quarter of the keys keep only their
+    // earlier marker.
+    elapsedTime = Duration.ofHours(400);
+    runWorker(0);
+
+    for (int id : ids) {
+      try {
+        commitChanges(0, "u,%d,2020-01-07".formatted(id));
+      } catch (IllegalArgumentException refusal) {
+        assertThat(refusal).hasMessageContaining("allow-late-inserts");
+      }
+    }
+
+    List<Object> revivedIds = readIds();
+    KnownBugs.expectFailure(
+        "earlier-marker-bypasses-insert-bound",
+        "Expecting empty but was",
+        () -> assertThat(revivedIds).isEmpty());
   }
 
   @Test
