@@ -174,6 +174,7 @@ final class ChangeDecoder {
     String operation = String.valueOf(event.get("op"));
     if (operation.equals("d")) {
       checkPartitioning(record, before);
+      checkKeyIsUnique(record, before);
       return decodeDelete(record, before, isComplete);
     }
     checkArgument(
@@ -191,6 +192,8 @@ final class ChangeDecoder {
             .encodeValues(columns, keyIndexes)
             .equals(row.encodeValues(columns, keyIndexes))) {
       oldKeyDelete = null;
+    } else if (oldKeyDelete != null) {
+      checkKeyIsUnique(record, before);
     }
     BitSet placeholders = findPlaceholders(after);
     BitSet nulls =
@@ -243,6 +246,22 @@ final class ChangeDecoder {
                   InvalidRecords.formatLocation(record),
                   keyColumns,
                   SinkSettings.PARTITIONED_BY_TABLE_KEY));
+    }
+  }
+
+  /**
+   * The event that vacates a key would delete another row that has already taken it. The source's
+   * key makes the table's unique only if it is a part of that.
+   */
+  private void checkKeyIsUnique(SinkRecord record, @Nullable Object before) {
+    if (!settings.declaresUniqueTableKey()
+        && !RecordKeys.isPartOfKey(record.key(), before, keyColumns)) {
+      throw new ConnectException(
+          "The event at %s removes a row from the table's key %s, and the record has another key, so a second row of the source could share the table's. Use the source's key for the table. If no two rows ever share the table's key, even during a transaction, set %s=true"
+              .formatted(
+                  InvalidRecords.formatLocation(record),
+                  keyColumns,
+                  SinkSettings.UNIQUE_TABLE_KEY));
     }
   }
 

@@ -42,6 +42,7 @@ final class SinkSettings extends AbstractConfig {
   static final String PARTITIONED_BY_TABLE_KEY = "tablelog.source.partitioned-by-table-key";
   static final String SOURCE_GENERATED_COLUMNS = "tablelog.source.generated-columns";
   static final String SOURCE_DECIMAL_MODE = "tablelog.source.decimal.handling.mode";
+  static final String UNIQUE_TABLE_KEY = "tablelog.source.unique-table-key";
   private static final String SOURCE_DEFERRABLE_KEY = "tablelog.source.deferrable-key";
   static final String SOURCE_UNSIGNED_MODE = "tablelog.source.bigint.unsigned.handling.mode";
   private static final String SOURCE_SKIPPED_OPERATIONS = "tablelog.source.skipped.operations";
@@ -152,7 +153,13 @@ final class SinkSettings extends AbstractConfig {
               ConfigDef.Type.BOOLEAN,
               null,
               Importance.HIGH,
-              "Whether two rows of the source may share the table's key during a transaction. Must be false to apply Debezium's events by key.")
+              "Whether two rows of the source may share the records' key during a transaction. Must be false to apply Debezium's events by key.")
+          .define(
+              UNIQUE_TABLE_KEY,
+              ConfigDef.Type.BOOLEAN,
+              false,
+              Importance.MEDIUM,
+              "Whether no two rows of the source ever share the table's key, even during a transaction, although the records have another key.")
           .define(
               PARTITIONED_BY_TABLE_KEY,
               ConfigDef.Type.BOOLEAN,
@@ -234,6 +241,10 @@ final class SinkSettings extends AbstractConfig {
 
   boolean declaresNoGeneratedColumns() {
     return !getBoolean(SOURCE_GENERATED_COLUMNS);
+  }
+
+  boolean declaresUniqueTableKey() {
+    return getBoolean(UNIQUE_TABLE_KEY);
   }
 
   boolean declaresDecimalMode() {

@@ -320,6 +320,42 @@ class KeyUpdateTest extends SinkFixture {
             "source", createSource(transactionId)));
   }
 
+  @Test
+  void refusesToVacateAnotherKeyThanTheRecordsUnlessItIsDeclaredUnique() {
+    properties.remove(UNIQUE_TABLE_KEY);
+    insertRows("a", "b");
+    shiftRowKeyedByName(2, "b");
+    shiftRowKeyedByName(1, "a");
+
+    assertThatThrownBy(this::drainWithErrors).hasStackTraceContaining(UNIQUE_TABLE_KEY + "=true");
+    assertThat(listNames()).containsExactly("a", "b", "");
+
+    properties.put(UNIQUE_TABLE_KEY, "true");
+    assertThat(drainWithErrors()).isEmpty();
+    assertThat(listNames()).containsExactly("", "a", "b");
+  }
+
+  @Test
+  void vacatesTheRecordsKeyWithoutThatDeclaration() {
+    properties.remove(UNIQUE_TABLE_KEY);
+    insertRows("a", "b");
+    produceEvent("d", 1, "a", MOVE_TRANSACTION_ID);
+
+    assertThat(drainWithErrors()).isEmpty();
+    assertThat(listNames()).containsExactly("", "b", "");
+  }
+
+  private void shiftRowKeyedByName(int id, String name) {
+    produceRecord(
+        PARTITION,
+        Map.of("name", name),
+        Map.of(
+            "op", "u",
+            "before", Map.of("id", id, "name", name),
+            "after", Map.of("id", id + 1, "name", name),
+            "source", createSource(MOVE_TRANSACTION_ID)));
+  }
+
   private void insertRows(String... names) {
     for (int index = 0; index < names.length; index++) {
       produceEvent("c", index + 1, names[index], 1);

@@ -23,6 +23,7 @@ abstract class SinkFixture {
   static final TopicPartition PARTITION = new TopicPartition("events", 0);
   static final String SOURCE_SKIPPED_OPERATIONS = "tablelog.source.skipped.operations";
   static final String SOURCE_REPLACES_NULLS = "tablelog.source.replace.null.with.default";
+  static final String UNIQUE_TABLE_KEY = "tablelog.source.unique-table-key";
   static final String SOURCE_DEFERRABLE_KEY = "tablelog.source.deferrable-key";
 
   final SimulatedBrokers brokers = new SimulatedBrokers();
@@ -77,6 +78,7 @@ abstract class SinkFixture {
     properties.put("tablelog.mode", mode);
     if (!mode.equals("append")) {
       properties.put(SOURCE_DEFERRABLE_KEY, "false");
+      properties.put(UNIQUE_TABLE_KEY, "true");
     }
     if (mode.equals("debezium")) {
       properties.put(SOURCE_SKIPPED_OPERATIONS, "none");
